@@ -124,7 +124,12 @@ fs::path write_bundle(const config::ClusterConfig& config, const std::string& na
   const File lock = File::lock_directory(get_bundles_directory(config));
   const std::vector<fs::path> directories = config::list_partition_directories(market_directory);
   const fs::path own_part = config::get_partition_directory(bundle, config.settings.partition);
-  if (fs::exists(own_part)) {
+  // The nodes of an earlier run's keys may be running from the bundle.
+  const auto is_in_bundle = [&](const fs::path& path) {
+    return read_whole_file(bundle / path.lexically_relative(market_directory)) ==
+           read_whole_file(path);
+  };
+  if (fs::exists(own_part) && !std::ranges::all_of(key_paths, is_in_bundle)) {
     for (const fs::path& path : std::vector<fs::path>(fs::directory_iterator(own_part), {})) {
       if (!path.filename().string().starts_with("partition-")) fs::remove_all(path);
     }

@@ -18,7 +18,8 @@ std::filesystem::path write_bundles(std::span<const config::ClusterConfig> confi
                                     std::optional<std::uint32_t> new_partition = {});
 
 // Replaces the part of DIR/bundles/`name` for the partition of `config`, for a host that starts
-// empty. Returns the bundle.
+// empty. If that part has all the keys already, only its cluster.toml is replaced. Returns the
+// bundle.
 std::filesystem::path write_bundle(const config::ClusterConfig& config, const std::string& name,
                                    const std::vector<std::filesystem::path>& key_paths);
 

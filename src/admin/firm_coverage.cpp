@@ -12,6 +12,7 @@ namespace {
 using namespace protocol;
 
 constexpr std::size_t kMaxNamedFirms = 10;
+constexpr Duration kCapacityTimeout = std::chrono::seconds(2);
 
 SlotBitmap parse_bitmap(const Json& array) {
   SlotBitmap::Texts texts;
@@ -68,7 +69,10 @@ Json list_firms(OperatorClient& client) {
     client.restart_timeout();
     // A void addition leaves an unused id before later firms.
     if (state.key == crypto::PublicKey{}) {
-      if (firm >= std::max(answer.firm_capacity, client.get_config().get_firm_count())) break;
+      if (firm >= client.get_config().get_firm_count() &&
+          !client.has_room_for_firm(answer, firm, kCapacityTimeout)) {
+        break;
+      }
       continue;
     }
     firms.push_back({{"id", firm},

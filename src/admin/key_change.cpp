@@ -177,7 +177,13 @@ KeyChange::KeyChange(const fs::path& directory, const link::PeerIdentity& identi
     keeps_former_key_ = fs::exists(path) && config::try_read_key_file(path);
   }
   keys[identity.id] = public_key ? *public_key : prepare_pending_key().get_public_key();
-  config::check_cluster_config(config_);
+  if (!config::is_node(identity.role)) config::check_cluster_config(config_);
+}
+
+void KeyChange::regenerate_key() {
+  remove_file_durably(get_pending_path());
+  config_.public_keys.at(static_cast<std::size_t>(identity_.role)).at(identity_.id) =
+      prepare_pending_key().get_public_key();
 }
 
 fs::path KeyChange::get_pending_path() const { return get_pending_key_path(config_, identity_); }
@@ -196,8 +202,7 @@ void KeyChange::mark_incomplete_rotation() const {
 
 void KeyChange::save_files(bool is_complete) const {
   config::check_cluster_config(config_);
-  const fs::path marker_path = get_addition_marker_path(config_, identity_);
-  if (is_addition_) replace_file_durably(marker_path, {});
+  if (is_addition_) replace_file_durably(get_addition_marker_path(config_, identity_), {});
   // A repetition decides from the file of partition 0, so that one comes last.
   if (config::find_key_owner(identity_)) share_public_keys(config_, identity_.role);
   config::save_cluster_config(config_);
@@ -216,10 +221,13 @@ void KeyChange::save_files(bool is_complete) const {
     // An interrupted run may have committed that key. The next rotation must not restore it.
     remove_unused_pending_key(config_, identity_);
   }
-  if (!is_complete) return;
-  if (is_rotation_incomplete(config_, identity_)) {
+  if (is_complete && is_rotation_incomplete(config_, identity_)) {
     remove_file_durably(get_rotation_marker_path(config_, identity_));
   }
+}
+
+void KeyChange::finish_addition() const {
+  const fs::path marker_path = get_addition_marker_path(config_, identity_);
   if (!fs::exists(marker_path)) return;
   install_shutdown_handler();
   remove_file_durably(marker_path);

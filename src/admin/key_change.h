@@ -10,8 +10,9 @@ namespace slotlog::admin {
 class KeyChange {
  public:
   // Generates a key unless the owner has supplied `public_key`. `identity` exists, or is the next
-  // of its role. Throws InputError if the key is in use, another change is in progress, or the
-  // operator's key file that the generated key will replace is unreadable.
+  // of its role. A node's key is checked only with its complete change, by save_files(). Throws
+  // InputError if the key is in use, another change is in progress, or the operator's key file that
+  // the generated key will replace is unreadable.
   KeyChange(const std::filesystem::path& directory, const link::PeerIdentity& identity,
             const std::optional<crypto::PublicKey>& public_key);
 
@@ -24,12 +25,16 @@ class KeyChange {
     return generated_key_;
   }
 
-  // Replaces cluster.toml, and the key file if the key was generated. After an addition, the
-  // process ignores SIGINT, SIGTERM and SIGHUP, so that it reports the new id. Unless
-  // `is_complete`, a partition of the market lacks the key, so the marker file of the addition or
-  // rotation stays, and the next such command repeats this one.
+  // Deletes the generated key, and generates another.
+  void regenerate_key();
+
+  // Replaces cluster.toml, and the key file if the key was generated. Unless `is_complete`, a
+  // partition of the market lacks the key, so the marker file of a rotation stays, and the next
+  // such command repeats this one. That of an addition always stays, until finish_addition().
   void save_files(bool is_complete = true) const;
-  // Creates that file for a rotation.
+  // Call it once the new id has been reported. The process then ignores SIGINT, SIGTERM and SIGHUP.
+  void finish_addition() const;
+  // Creates the marker file of a rotation.
   void mark_incomplete_rotation() const;
 
  private:

@@ -7,6 +7,7 @@
 #include "admin/membership_operations.h"
 #include "base/assertion.h"
 #include "base/errors.h"
+#include "config/config_file.h"
 #include "config/key_file.h"
 #include "config/key_owner.h"
 #include "config/layout.h"
@@ -25,8 +26,8 @@ constexpr std::array kKeyActions{AdminAction::kRotateFirmKey, AdminAction::kRota
 LogIndex rotate_engine_key(OperatorClient& client, const link::PeerIdentity& engine,
                            const std::optional<crypto::PublicKey>& public_key) {
   config::check_identity(client.get_config(), engine);
-  check_key_not_retired(client, public_key);
   KeyChange key_change(client.get_config().directory, engine, public_key);
+  avoid_retired_key(client, key_change);
   const crypto::PublicKey key = key_change.get_public_key();
   key_change.get_config() = commit_change(
       client, [&](const config::ClusterConfig& config) -> std::optional<MembershipChange> {
@@ -66,7 +67,7 @@ bool is_addition_incomplete(MarketClient& market, const KeyOwner& owner) {
 // Only `public_key` selects a void addition, because its secret key has been distributed.
 AdditionPlan plan_addition(MarketClient& market, KeyRole role,
                            const std::optional<crypto::PublicKey>& public_key) {
-  const config::ClusterConfig& config = market.get_config();
+  const config::ClusterConfig config = config::load_cluster_config(market.get_config().directory);
   const auto& keys = config.get_public_keys(config::make_identity({role, 0}).role);
   AdditionPlan plan{static_cast<std::uint32_t>(keys.size()), public_key};
   if (public_key) {
@@ -93,14 +94,39 @@ void check_addition_complete(const MarketClient& market, const link::PeerIdentit
   }
 }
 
+// A revocation ends an unfinished addition, whose id is then used up.
+void finish_revoked_addition(MarketClient& market, std::uint32_t firm) {
+  const config::ClusterConfig& config = market.get_config();
+  const link::PeerIdentity identity{link::Role::kFirm, firm};
+  const bool is_saved = firm < config.get_firm_count();
+  if (!is_addition_interrupted(config, identity) &&
+      (is_saved || !has_pending_key(config, identity)))
+    return;
+  const std::vector<RegistryState> states = market.query_partitions([&](OperatorClient& client) {
+    return client.query_registry({KeyRole::kFirm, firm}).state;
+  });
+  const auto is_revoked = [](const RegistryState& state) {
+    return state.firm.status == FirmStatus::kRevoked;
+  };
+  if (std::ranges::none_of(states, is_revoked)) return;
+  if (!market.is_complete() || !std::ranges::all_of(states, is_revoked)) {
+    throw InputError(fmt::format(
+        "firm {0} is not known to be revoked in every partition; repeat `slotlog revoke-firm "
+        "--firm {0}` first",
+        firm));
+  }
+  const KeyChange change(config.directory, identity,
+                         config.find_public_key(identity).value_or(states.front().key));
+  change.save_files();
+  change.finish_addition();
+}
+
 }  // namespace
 
-void check_key_not_retired(OperatorClient& client,
-                           const std::optional<crypto::PublicKey>& public_key) {
-  if (public_key && client.is_key_retired(*public_key)) {
-    throw InputError(
-        "--public-key is a retired key, which the replicas refuse; generate a new one");
-  }
+void avoid_retired_key(OperatorClient& client, KeyChange& change) {
+  if (!client.is_key_retired(change.get_public_key())) return;
+  if (change.get_generated_key()) return change.regenerate_key();
+  throw InputError("--public-key is a retired key, which the replicas refuse; generate a new one");
 }
 
 Addition add_read_only_key(MarketClient& market, KeyRole role,
@@ -109,11 +135,12 @@ Addition add_read_only_key(MarketClient& market, KeyRole role,
   const AdditionPlan plan = plan_addition(market, role, public_key);
   const link::PeerIdentity identity = config::make_identity({role, plan.id});
   check_addition_complete(market, {identity.role, identity.id - 1});
-  const KeyChange change(market.get_config().directory, identity, plan.public_key);
+  auto change =
+      std::make_unique<const KeyChange>(market.get_config().directory, identity, plan.public_key);
   for (const crypto::PublicKey& key : market.query_partitions([&](OperatorClient& client) {
          return client.query_registry({role, plan.id}).state.key;
        })) {
-    if (key == crypto::PublicKey{} || key == change.get_public_key()) continue;
+    if (key == crypto::PublicKey{} || key == change->get_public_key()) continue;
     throw InputError(
         fmt::format("the cluster has {} {} already, so this cluster.toml is out of date",
                     link::get_role_name(identity.role), plan.id));
@@ -121,40 +148,37 @@ Addition add_read_only_key(MarketClient& market, KeyRole role,
   const std::vector<LogIndex> indexes = market.collect_results([&](OperatorClient& client) {
     return client.commit_command({.action = kKeyActions.at(get_value(role)),
                                   .subject = plan.id,
-                                  .key = change.get_public_key()});
+                                  .key = change->get_public_key()});
   });
-  change.save_files(market.is_complete());
-  return {plan.id, indexes.front()};
+  change->save_files();
+  return {plan.id, indexes.front(), std::move(change)};
 }
 
 Addition add_firm(MarketClient& market, std::uint32_t rate_limit,
                   const std::optional<crypto::PublicKey>& public_key) {
+  const std::uint32_t firm_count = market.get_config().get_firm_count();
+  for (const std::uint32_t id : {firm_count - 1, firm_count}) finish_revoked_addition(market, id);
   const AdditionPlan plan = plan_addition(market, KeyRole::kFirm, public_key);
   const std::uint32_t firm = plan.id;
   const link::PeerIdentity identity{link::Role::kFirm, firm};
   check_addition_complete(market, {identity.role, identity.id - 1});
   const std::vector<RegistryState> states = market.query_partitions([&](OperatorClient& client) {
     const RegistryAnswer answer = client.query_registry({KeyRole::kFirm, firm});
-    if (firm < answer.firm_capacity) return answer.state;
+    if (client.has_room_for_firm(answer, firm, client.get_timeout())) return answer.state;
     throw InputError(
         fmt::format("the replicas have room for {} firms; restart them one by one with the current "
                     "cluster.toml, which makes room for spare_firm_count more",
                     answer.firm_capacity));
   });
-  const KeyChange change(market.get_config().directory, identity, plan.public_key);
-  bool changes_limit = false;
+  auto change =
+      std::make_unique<const KeyChange>(market.get_config().directory, identity, plan.public_key);
   for (const RegistryState& state : states) {
-    if (state.key == crypto::PublicKey{}) continue;
-    if (state.key != change.get_public_key()) {
-      throw InputError(fmt::format(
-          "the cluster has firm {} already, so this cluster.toml is out of date", firm));
-    }
-    // An interrupted run may have added the firm with another limit.
-    changes_limit |= state.firm.rate_limit != rate_limit;
+    if (state.key == crypto::PublicKey{} || state.key == change->get_public_key()) continue;
+    throw InputError(
+        fmt::format("the cluster has firm {} already, so this cluster.toml is out of date", firm));
   }
-  std::vector<LogIndex> indexes = market.collect_results([&](OperatorClient& client) {
-    return client.commit_command(
-        {AdminAction::kAddFirm, firm, rate_limit, change.get_public_key()});
+  market.run_step([&](OperatorClient& client) {
+    client.commit_command({AdminAction::kAddFirm, firm, rate_limit, change->get_public_key()});
   });
   // Two stale answers can make a firm look void. Only an entry of this run proves that it was.
   if (firm < market.get_config().get_firm_count() && !market.has_logged_entry() &&
@@ -162,13 +186,15 @@ Addition add_firm(MarketClient& market, std::uint32_t rate_limit,
     throw std::runtime_error(fmt::format(
         "firm {} exists, although two replicas did not report it; nothing was added", firm));
   }
-  if (changes_limit) {
-    indexes = market.collect_results([&](OperatorClient& client) {
-      return client.commit_command({AdminAction::kSetRateLimit, firm, rate_limit});
-    });
-  }
-  change.save_files(market.is_complete());
-  return {firm, indexes.front()};
+  const std::vector<LogIndex> indexes = market.collect_results([&](OperatorClient& client) {
+    // An earlier run has added the firm, and may have set or still be setting another limit.
+    if (!client.get_last_outcome()) {
+      client.commit_command({AdminAction::kSetRateLimit, firm, rate_limit});
+    }
+    return client.get_last_outcome().value().last_index;
+  });
+  change->save_files();
+  return {firm, indexes.front(), std::move(change)};
 }
 
 LogIndex rotate_key(MarketClient& market, const link::PeerIdentity& identity,
@@ -198,21 +224,22 @@ LogIndex rotate_key(MarketClient& market, const link::PeerIdentity& identity,
   const KeyChange change(config.directory, identity,
                          is_repeat ? config.find_public_key(identity) : public_key);
 
-  market.run_step([&](OperatorClient& client) {
+  // One step, so that a partition that is down does not keep the old key valid in the others.
+  const std::vector<LogIndex> indexes = market.collect_results([&](OperatorClient& client) {
     if (is_own_key) {
       client.add_next_key(is_repeat ? config::load_secret_key(config, identity)
                                     : change.get_generated_key().value());
     }
     client.query_known_owner(*owner);
-  });
-  market.check_market_directory();
-  const std::vector<LogIndex> indexes = market.collect_results([&](OperatorClient& client) {
+    client.check_market_directory();
     return client.commit_command({.action = kKeyActions.at(get_value(owner->role)),
                                   .subject = identity.id,
                                   .key = change.get_public_key()});
   });
   if (!market.is_complete()) change.mark_incomplete_rotation();
   change.save_files(market.is_complete());
+  // The next addition must not report an identity that is in use as its own.
+  change.finish_addition();
   return indexes.front();
 }
 

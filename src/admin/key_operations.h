@@ -1,5 +1,6 @@
 #pragma once
 
+#include "admin/key_change.h"
 #include "admin/market_client.h"
 
 // The commands that give a firm, a subscriber or an operator a key. Each generates one unless
@@ -10,6 +11,8 @@ namespace slotlog::admin {
 struct Addition {
   std::uint32_t id = 0;
   protocol::LogIndex index{};
+  // Holds the directory's lock. The next addition repeats this one until finish_addition().
+  std::unique_ptr<const KeyChange> change;
 };
 
 // Both use the next id of cluster.toml, unless they repeat an addition that was interrupted or that
@@ -24,8 +27,8 @@ Addition add_read_only_key(MarketClient& market, protocol::KeyRole role,
 protocol::LogIndex rotate_key(MarketClient& market, const link::PeerIdentity& identity,
                               const std::optional<crypto::PublicKey>& public_key);
 
-// Throws InputError if `public_key` is given, and the replicas refuse it for nodes and engines.
-void check_key_not_retired(OperatorClient& client,
-                           const std::optional<crypto::PublicKey>& public_key);
+// The replicas refuse a retired key for nodes and engines. If `change` has one, this throws
+// InputError, or generates another if the key is that of an interrupted run.
+void avoid_retired_key(OperatorClient& client, KeyChange& change);
 
 }  // namespace slotlog::admin

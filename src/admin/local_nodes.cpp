@@ -7,6 +7,7 @@
 #include "admin/local_address.h"
 #include "base/errors.h"
 #include "config/layout.h"
+#include "config/membership.h"
 
 namespace slotlog::admin {
 namespace {
@@ -53,6 +54,18 @@ std::vector<link::PeerIdentity> list_local_nodes(const config::ClusterConfig& co
                                  config.directory.string()));
   }
   return nodes;
+}
+
+config::ClusterConfig promote_local_spares(config::ClusterConfig config) {
+  for (const std::uint32_t id : list_local_spares(config)) {
+    for (const link::PeerIdentity& node : config::list_nodes()) {
+      const config::SeatHolder* holder =
+          config::find_unused_node(config, config.spares[id], node.role);
+      if (holder != nullptr && !is_local_node(config, node))
+        config::set_holder(config, node, *holder);
+    }
+  }
+  return config;
 }
 
 NodeCommand make_node_command(const config::ClusterConfig& config, const link::PeerIdentity& node,

@@ -22,6 +22,9 @@ namespace slotlog::admin {
 // to this host. Throws InputError if there is none, and no local spare.
 [[nodiscard]] std::vector<link::PeerIdentity> list_local_nodes(const config::ClusterConfig& config);
 
+// `config` as if each local spare had taken, with each of its unused roles, a seat of another host.
+[[nodiscard]] config::ClusterConfig promote_local_spares(config::ClusterConfig config);
+
 // A spare's process is the node with this role and the spare's id.
 inline constexpr link::Role kSpareRole = link::Role::kHost;
 

@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <thread>
 
+#include "admin/cluster_creation.h"
 #include "admin/colocation.h"
 #include "admin/key_change.h"
 #include "admin/key_operations.h"
@@ -26,6 +27,11 @@ constexpr Duration kFetchInterval = std::chrono::milliseconds(100);
 
 // Throws InputError unless the nodes could run with `change`.
 void check_change(const ClusterConfig& config, const MembershipChange& change) {
+  for (const crypto::PublicKey& key : {change.replica.key, change.memnode.key, change.key}) {
+    if (key != crypto::PublicKey{} && config::is_key_retired(config, key)) {
+      throw InputError("another change has just retired the new key; run the command again");
+    }
+  }
   ClusterConfig changed = config;
   config::apply_change(changed, {change});
   if (change.kind == ChangeKind::kBeginReplica) {
@@ -34,6 +40,16 @@ void check_change(const ClusterConfig& config, const MembershipChange& change) {
   }
   config::check_cluster_config(changed);
   check_one_seat_per_host(config, changed);
+}
+
+// Every process follows a logged address, so one that they cannot use would stop them all.
+void check_address(const ClusterConfig& config, Role role, const link::NetworkEndpoint& address) {
+  check_host_name(address.host);
+  const std::uint64_t max_port =
+      UINT16_MAX - (role == Role::kReplica ? config.settings.engine_port_offset : 0);
+  if (address.port == 0 || address.port > max_port) {
+    throw InputError(fmt::format("the port is {}, expected 1 to {}", address.port, max_port));
+  }
 }
 
 // Needs no running node.
@@ -47,7 +63,9 @@ void check_replacement(const ClusterConfig& config, const NodeReplacement& repla
   if (replacement.address && !config.get_address(node)) {
     throw InputError("the nodes of this cluster have no network addresses");
   }
-  if (!replacement.address || replacement.colocates_memnodes || find_shared_host(config)) return;
+  if (!replacement.address) return;
+  check_address(config, node.role, *replacement.address);
+  if (replacement.colocates_memnodes || find_shared_host(config)) return;
   ClusterConfig changed = config;
   config::set_holder(changed, node, {.address = replacement.address});
   check_separate_hosts(changed);
@@ -102,32 +120,116 @@ std::optional<link::NetworkEndpoint> make_new_address(const ClusterConfig& confi
                                config.get_address(node).value_or(link::NetworkEndpoint{}).port};
 }
 
-// An interrupted replace_host() may have moved the memory node already, and not saved its key.
-std::optional<link::PeerIdentity> find_replaced_memnode(ClusterConfig config, const Json& status,
-                                                        const link::PeerIdentity& replica,
-                                                        const std::optional<std::string>& host) {
-  if (const auto memnode = find_colocated_memnode(config, replica)) return memnode;
-  config::set_holder(config, replica,
-                     {generate_unusable_key(), make_new_address(config, replica, host)});
-  const auto memnode = find_colocated_memnode(config, replica);
-  return memnode && status.at("memnodes").at(memnode->id).at("reachable") != true ? memnode
-                                                                                  : std::nullopt;
+bool is_on_host(const ClusterConfig& config, const link::PeerIdentity& node,
+                const std::string& host) {
+  const auto& address = config.get_address(node);
+  return address && boost::iequals(address->host, host);
+}
+
+// The log does not say on which host a node was, so this file tells a repetition that `node` is
+// part of the replacement `name`.
+fs::path get_replacement_marker_path(const fs::path& directory, const link::PeerIdentity& node,
+                                     const std::string& name) {
+  return config::get_key_path(directory, node).replace_extension() += "." + name;
+}
+
+// Saves the logged keys of `nodes` that an interrupted run has left pending.
+void save_logged_keys(const fs::path& directory, const std::vector<link::PeerIdentity>& nodes) {
+  const File lock = lock_key_directory(directory);
+  const ClusterConfig config = config::load_cluster_config(directory);
+  config::save_cluster_config(config);
+  for (const link::PeerIdentity& node : nodes) adopt_pending_key(config, node, false);
 }
 
 // Every refusal precedes the first change.
-void replace_nodes(OperatorClient& client, const ClusterConfig& config, const Json& status,
-                   const std::vector<link::PeerIdentity>& nodes,
-                   const std::optional<std::string>& host, bool is_forced) {
+std::vector<NodeReplacement> plan_replacements(const ClusterConfig& config, const Json& status,
+                                               const std::vector<link::PeerIdentity>& nodes,
+                                               const HostReplacement& request) {
   std::vector<NodeReplacement> replacements;
   for (const link::PeerIdentity& node : nodes) {
-    const NodeReplacement& replacement = replacements.emplace_back(NodeReplacement{
-        .node = node, .address = make_new_address(config, node, host), .is_forced = is_forced});
+    const NodeReplacement& replacement = replacements.emplace_back(
+        NodeReplacement{.node = node,
+                        .address = make_new_address(config, node, request.host),
+                        .is_forced = request.is_forced});
     check_replacement(config, replacement);
     check_change(config, config::make_replacement(config, node,
                                                   {generate_unusable_key(), replacement.address}));
-    check_seat_status(status, node, is_forced);
+    check_seat_status(status, node, request.is_forced);
   }
-  for (const NodeReplacement& replacement : replacements) replace_node(client, replacement);
+  return replacements;
+}
+
+// Returns the saved configuration. If an interrupted run has logged the key, the seat has that
+// run's address.
+ClusterConfig replace_key(OperatorClient& client, const ClusterConfig& initial,
+                          const NodeReplacement& replacement) {
+  const link::PeerIdentity& node = replacement.node;
+  KeyChange key_change(initial.directory, node, replacement.public_key);
+  avoid_retired_key(client, key_change);
+  const crypto::PublicKey key = key_change.get_public_key();
+  key_change.get_config() =
+      commit_change(client, [&](const ClusterConfig& config) -> std::optional<MembershipChange> {
+        if (config.find_public_key(node) == key) return std::nullopt;
+        if (config.find_public_key(node) != initial.find_public_key(node)) {
+          throw std::runtime_error(fmt::format(
+              "{} has just been replaced by a spare or an operator", link::format_identity(node)));
+        }
+        return config::make_replacement(config, node, {key, replacement.address});
+      });
+  key_change.save_files();
+  return key_change.get_config();
+}
+
+std::string describe_spare(const SparePlan& plan) {
+  return fmt::format("{}--role {}",
+                     plan.host.empty()
+                         ? ""
+                         : fmt::format("--address {} ", link::format_endpoint(link::NetworkEndpoint{
+                                                            plan.host, plan.port})),
+                     !plan.runs_memnode  ? "replica"
+                     : plan.runs_replica ? "both"
+                                         : "memnode");
+}
+
+// Needs no running node.
+void check_spare(ClusterConfig config, const SpareAddition& addition) {
+  const config::Spare spare = make_spare(addition.plan, crypto::SecretKey::generate_key());
+  for (const Role role : {Role::kReplica, Role::kMemnode}) {
+    const std::optional<config::SeatHolder>& holder = spare.get_node(role);
+    if (holder && holder->address) check_address(config, role, *holder->address);
+  }
+  if (addition.colocates_memnodes || find_shared_host(config)) return;
+  config.spares.push_back(spare);
+  check_separate_hosts(config);
+}
+
+// The spare that an earlier run has added as requested, and whose key file it has saved. Spares
+// without an address are all alike, so only an id identifies one.
+std::optional<std::uint32_t> find_saved_spare(const ClusterConfig& config,
+                                              const SpareAddition& addition) {
+  if (!addition.id && addition.plan.host.empty()) return std::nullopt;
+  for (std::uint32_t id = 0; id < config.spares.size(); ++id) {
+    const fs::path path = config::get_spare_key_path(config.directory, id);
+    if (addition.id.value_or(id) == id && make_spare_plan(config.spares[id]) == addition.plan &&
+        fs::exists(path) && config::read_key_file(path).get_public_key() == config.spares[id].key) {
+      return id;
+    }
+  }
+  return std::nullopt;
+}
+
+void log_change(OperatorClient& client, const MembershipChange& change) {
+  const ByteVector message = encode_change(change);
+  client.commit_command(
+      {.action = AdminAction::kChangeMembership, .key = crypto::compute_digest({message})},
+      message);
+}
+
+// A change that has no effect, because its number is taken or it restates the initial state.
+MembershipChange make_ineffective_change(const ClusterConfig& config) {
+  return config.membership_changes.empty()
+             ? config::make_change(config, ChangeKind::kEndMaintenance, 0)
+             : config.membership_changes.back().change;
 }
 
 fs::path get_pending_spare_path(const fs::path& directory) {
@@ -165,14 +267,12 @@ ClusterConfig wait_for_membership(OperatorClient& client) {
 ClusterConfig commit_change(OperatorClient& client, const ChangePlan& plan_change) {
   for (ClusterConfig config = wait_for_membership(client);;) {
     const std::optional<MembershipChange> change = plan_change(config);
-    if (!change) return config;
-    check_change(config, *change);
-    const ByteVector message = encode_change(*change);
-    client.commit_command(
-        {.action = AdminAction::kChangeMembership, .key = crypto::compute_digest({message})},
-        message);
+    if (!change && client.get_last_outcome()) return config;
+    if (change) check_change(config, *change);
+    // The request of an earlier run may still be in transit. Any entry takes its command number.
+    log_change(client, change.value_or(make_ineffective_change(config)));
     config = wait_for_membership(client);
-    if (config.membership_changes.size() >= change->number &&
+    if (change && config.membership_changes.size() >= change->number &&
         config.membership_changes[change->number - 1].change == change) {
       return config;
     }
@@ -182,75 +282,80 @@ ClusterConfig commit_change(OperatorClient& client, const ChangePlan& plan_chang
 void replace_node(OperatorClient& client, const NodeReplacement& replacement) {
   const link::PeerIdentity& node = replacement.node;
   check_replacement(client.get_config(), replacement);
-  const ClusterConfig initial = wait_for_membership(client);
-  if (replacement.public_key == initial.find_public_key(node)) {
+  ClusterConfig config = wait_for_membership(client);
+  if (replacement.public_key == config.find_public_key(node)) {
     throw InputError("the new key equals the old one");
   }
   check_seat_status(client.query_status(), node, replacement.is_forced);
-  check_key_not_retired(client, replacement.public_key);
-  KeyChange key_change(initial.directory, node, replacement.public_key);
-  const crypto::PublicKey key = key_change.get_public_key();
-  // If the engine's key stayed pending after an interrupted rotation, the next rotation would
-  // restore it.
-  if (node.role == Role::kReplica) {
-    adopt_pending_key(initial, {Role::kEngine, node.id}, /*is_addition=*/false);
-  }
-  key_change.get_config() =
-      commit_change(client, [&](const ClusterConfig& config) -> std::optional<MembershipChange> {
-        // An interrupted run may have logged the change.
-        if (config.find_public_key(node) == key) return std::nullopt;
-        if (config.find_public_key(node) != initial.find_public_key(node)) {
-          throw std::runtime_error(fmt::format(
-              "{} has just been replaced by a spare or an operator", link::format_identity(node)));
-        }
-        return config::make_replacement(config, node, {key, replacement.address});
-      });
-  key_change.save_files();
-}
-
-std::vector<link::PeerIdentity> replace_host(OperatorClient& client, ReplicaId replica,
-                                             const std::optional<std::string>& host,
-                                             bool is_forced) {
-  const ClusterConfig config = wait_for_membership(client);
-  std::vector<link::PeerIdentity> nodes{{Role::kReplica, get_value(replica)}};
-  const Json status = client.query_status();
-  // The replica goes last, so that a repetition of an interrupted command replaces it too.
-  if (const auto memnode = find_replaced_memnode(config, status, nodes.front(), host)) {
-    nodes.insert(nodes.begin(), *memnode);
-  }
-  replace_nodes(client, config, status, nodes, host, is_forced);
-  return nodes;
+  const auto has_address = [&] {
+    return !replacement.address || config.get_address(node) == replacement.address;
+  };
+  config = replace_key(client, config, replacement);
+  if (!has_address() && !replacement.public_key) config = replace_key(client, config, replacement);
+  if (has_address()) return;
+  throw std::runtime_error(fmt::format(
+      "another run has given {} the address {}; run the command again with a new key",
+      link::format_identity(node), link::format_endpoint(config.get_address(node).value())));
 }
 
 std::vector<link::PeerIdentity> list_host_nodes(const ClusterConfig& config,
                                                 const std::string& host) {
   std::vector<link::PeerIdentity> nodes = config::list_nodes();
-  std::erase_if(nodes, [&](const link::PeerIdentity& node) {
-    const auto& address = config.get_address(node);
-    return !address || !boost::iequals(address->host, host);
-  });
+  std::erase_if(nodes, [&](const auto& node) { return !is_on_host(config, node, host); });
   return nodes;
 }
 
-std::vector<link::PeerIdentity> replace_named_host(OperatorClient& client,
-                                                   const std::string& lost_host,
-                                                   const std::optional<std::string>& host,
-                                                   bool is_forced) {
+std::string HostReplacement::format_name() const {
+  return "replacement-" + (replica_id ? std::to_string(*replica_id) : lost_host);
+}
+
+std::vector<link::PeerIdentity> replace_host(OperatorClient& client,
+                                             const HostReplacement& request) {
   const ClusterConfig config = wait_for_membership(client);
   const Json status = client.query_status();
-  std::vector<link::PeerIdentity> nodes = list_host_nodes(config, lost_host);
+  const auto get_marker_path = [&](const link::PeerIdentity& node) {
+    return get_replacement_marker_path(config.directory, node, request.format_name());
+  };
+  const auto is_on_lost_host = [&](const link::PeerIdentity& node) {
+    if (!request.replica_id) return is_on_host(config, node, request.lost_host);
+    const link::PeerIdentity replica{Role::kReplica, *request.replica_id};
+    return node == replica || node == find_colocated_memnode(config, replica);
+  };
+  const bool changes_host =
+      request.host && !(request.replica_id &&
+                        is_on_host(config, {Role::kReplica, *request.replica_id}, *request.host));
+  std::vector<link::PeerIdentity> replaced_nodes;
   std::vector<link::PeerIdentity> moved_nodes;
-  if (host && !boost::iequals(*host, lost_host)) moved_nodes = list_host_nodes(config, *host);
-  std::erase_if(moved_nodes, [&](const link::PeerIdentity& node) {
-    const Json& entry =
-        status.at(node.role == Role::kReplica ? "replicas" : "memnodes").at(node.id);
-    return entry.at("reachable") == true || config.find_spare(node);
-  });
-  for (const link::PeerIdentity& node : moved_nodes) adopt_pending_key(config, node, false);
-  if (!moved_nodes.empty()) config::save_cluster_config(config);
-  replace_nodes(client, config, status, nodes, host, is_forced);
-  nodes.insert(nodes.begin(), moved_nodes.begin(), moved_nodes.end());
-  return nodes;
+  for (const link::PeerIdentity& node : config::list_nodes()) {
+    const bool is_running = status.at(node.role == Role::kReplica ? "replicas" : "memnodes")
+                                .at(node.id)
+                                .at("reachable") == true;
+    const bool is_marked = fs::exists(get_marker_path(node));
+    const bool is_on_new_host = changes_host && is_on_host(config, node, *request.host);
+    const bool is_from_earlier_run = (is_marked || (is_on_new_host && !is_running)) &&
+                                     !config.find_spare(node) && find_key_file(config, node);
+    const bool is_on_other_host = request.host && !is_on_new_host;
+    if (is_on_lost_host(node) || (is_from_earlier_run && is_on_other_host && !is_running)) {
+      replaced_nodes.push_back(node);
+    } else if (is_from_earlier_run && !is_on_other_host) {
+      moved_nodes.push_back(node);
+    }
+  }
+  const auto replacements = plan_replacements(config, status, replaced_nodes, request);
+  if (!moved_nodes.empty()) save_logged_keys(config.directory, moved_nodes);
+  for (const NodeReplacement& replacement : replacements) {
+    replace_file_durably(get_marker_path(replacement.node), {});
+    replace_node(client, replacement);
+    moved_nodes.push_back(replacement.node);
+  }
+  return moved_nodes;
+}
+
+void finish_host_replacement(const fs::path& directory, const HostReplacement& request) {
+  for (const link::PeerIdentity& node : config::list_nodes()) {
+    const fs::path path = get_replacement_marker_path(directory, node, request.format_name());
+    if (fs::exists(path)) remove_file_durably(path);
+  }
 }
 
 std::uint32_t choose_market_spare_id(std::span<const ClusterConfig> market,
@@ -273,17 +378,12 @@ std::uint32_t choose_market_spare_id(std::span<const ClusterConfig> market,
   throw InputError(fmt::format("the market has its maximum of {} spares", kMaxSpareCount));
 }
 
-std::uint32_t add_spare(OperatorClient& client, const SparePlan& plan,
-                        std::optional<std::uint32_t> requested_id) {
+std::uint32_t add_spare(OperatorClient& client, const SpareAddition& addition) {
   const fs::path& directory = client.get_config().directory;
+  check_spare(client.get_config(), addition);
   const File lock = lock_key_directory(directory);
   // An interrupted run leaves its key here, and may have logged it.
   const fs::path pending_path = get_pending_spare_path(directory);
-  const std::vector<config::Spare>& spares = client.get_config().spares;
-  if (requested_id && *requested_id < spares.size() && !fs::exists(pending_path) &&
-      make_spare_plan(spares[*requested_id]) == plan) {
-    return *requested_id;
-  }
   if (fs::exists(pending_path) && fs::is_empty(pending_path)) fs::remove(pending_path);
   const crypto::SecretKey key = fs::exists(pending_path) ? config::read_key_file(pending_path)
                                                          : generate_key_file(pending_path);
@@ -293,15 +393,24 @@ std::uint32_t add_spare(OperatorClient& client, const SparePlan& plan,
   };
   const ClusterConfig result =
       commit_change(client, [&](const ClusterConfig& config) -> std::optional<MembershipChange> {
-        if (find_id(config, key.get_public_key()) < config.spares.size()) return std::nullopt;
-        const std::uint32_t id = requested_id.value_or(find_id(config, {}));
+        if (const std::uint32_t id = find_id(config, key.get_public_key());
+            id < config.spares.size()) {
+          const SparePlan logged_plan = make_spare_plan(config.spares[id]);
+          if (logged_plan == addition.plan && addition.id.value_or(id) == id) return std::nullopt;
+          throw InputError(fmt::format(
+              "an interrupted run has added spare-{0} with `{1}`, not `{2}`. Repeat that command, "
+              "or run `slotlog remove-spare --id {0}` first",
+              id, describe_spare(logged_plan), describe_spare(addition.plan)));
+        }
+        if (find_saved_spare(config, addition)) return std::nullopt;
+        const std::uint32_t id = addition.id.value_or(find_id(config, {}));
         if (id < config.spares.size() && config.spares[id] != config::Spare{}) {
           throw InputError(fmt::format("spare-{} exists with another key, address or role", id));
         }
         if (id == kMaxSpareCount) {
           throw InputError(fmt::format("the cluster has its maximum of {} spares", id));
         }
-        const config::Spare spare = make_spare(plan, key);
+        const config::Spare spare = make_spare(addition.plan, key);
         MembershipChange change = config::make_change(config, ChangeKind::kAddSpare, id);
         change.key = spare.key;
         if (spare.replica) change.replica = config::encode_holder(*spare.replica);
@@ -310,6 +419,10 @@ std::uint32_t add_spare(OperatorClient& client, const SparePlan& plan,
       });
   const std::uint32_t id = find_id(result, key.get_public_key());
   config::save_cluster_config(result);
+  if (id == result.spares.size()) {
+    remove_file_durably(pending_path);
+    return find_saved_spare(result, addition).value();
+  }
   fs::rename(pending_path, config::get_spare_key_path(directory, id));
   sync_path(pending_path.parent_path());
   return id;
@@ -330,8 +443,7 @@ void remove_spare(OperatorClient& client, std::uint32_t id) {
 }
 
 void set_maintenance(OperatorClient& client, bool is_in_maintenance) {
-  commit_change(client, [&](const ClusterConfig& config) -> std::optional<MembershipChange> {
-    if (config::is_in_maintenance(config) == is_in_maintenance) return std::nullopt;
+  commit_change(client, [&](const ClusterConfig& config) {
     return config::make_change(
         config, is_in_maintenance ? ChangeKind::kBeginMaintenance : ChangeKind::kEndMaintenance, 0);
   });

@@ -12,8 +12,9 @@ namespace slotlog::admin {
 // and no replacement is unfinished.
 config::ClusterConfig wait_for_membership(OperatorClient& client);
 
-// Logs the change that `plan_change` makes for the current membership, unless it makes none. It
-// plans again if another change takes that number. Returns the resulting configuration.
+// Logs the change that `plan_change` makes for the current membership. It plans again if another
+// change takes that number. If the plan has no change, it logs an entry without an effect, after
+// which no request of an earlier run can commit. Returns the resulting configuration.
 using ChangePlan =
     std::function<std::optional<protocol::MembershipChange>(const config::ClusterConfig&)>;
 config::ClusterConfig commit_change(OperatorClient& client, const ChangePlan& plan_change);
@@ -34,30 +35,46 @@ struct NodeReplacement {
 // old key stays valid for what it has signed so far.
 void replace_node(OperatorClient& client, const NodeReplacement& replacement);
 
-// Replaces `replica`, its engine and the memory node on its host, and returns those nodes. They
-// move to `host`, if it is given, and keep their ports.
-std::vector<link::PeerIdentity> replace_host(OperatorClient& client, protocol::ReplicaId replica,
-                                             const std::optional<std::string>& host,
-                                             bool is_forced);
-
 // The nodes whose address is on `host`, the memory nodes first.
 [[nodiscard]] std::vector<link::PeerIdentity> list_host_nodes(const config::ClusterConfig& config,
                                                               const std::string& host);
-// The same as replace_host() for those nodes of `lost_host`, which may be none. The result also has
-// those that an earlier run has moved to `host`, unless they run.
-std::vector<link::PeerIdentity> replace_named_host(OperatorClient& client,
-                                                   const std::string& lost_host,
-                                                   const std::optional<std::string>& host,
-                                                   bool is_forced);
+
+struct HostReplacement {
+  // Selects that replica and the memory node on its host, instead of the nodes of `lost_host`.
+  std::optional<std::uint32_t> replica_id;
+  std::string lost_host;
+  // By default the addresses stay. The ports always do.
+  std::optional<std::string> host;
+  bool is_forced = false;
+
+  // The name of its bundle and its marker files.
+  [[nodiscard]] std::string format_name() const;
+};
+
+// Replaces the selected nodes, which may be none, and returns them. It also completes what an
+// earlier run has begun for the same selection, and returns the nodes that it has moved.
+std::vector<link::PeerIdentity> replace_host(OperatorClient& client,
+                                             const HostReplacement& request);
+// Removes the marker files of replace_host(), once its result is in a bundle.
+void finish_host_replacement(const std::filesystem::path& directory,
+                             const HostReplacement& request);
 
 // The id of a spare on `host` whose addition has missed a partition of `market`, or else the lowest
 // that is unused in all.
 [[nodiscard]] std::uint32_t choose_market_spare_id(std::span<const config::ClusterConfig> market,
                                                    const std::string& host);
-// Logs a spare with `requested_id` or the lowest unused id, which it returns, and generates
-// DIR/keys/spare-N.key. It does nothing if that file and that spare exist as planned.
-std::uint32_t add_spare(OperatorClient& client, const SparePlan& plan,
-                        std::optional<std::uint32_t> requested_id = {});
+
+struct SpareAddition {
+  SparePlan plan;
+  // By default the lowest unused one.
+  std::optional<std::uint32_t> id;
+  // As in NodeReplacement.
+  bool colocates_memnodes = false;
+};
+
+// Logs a spare, generates DIR/keys/spare-N.key, and returns N. It changes nothing if that file and
+// that spare exist as planned. Throws InputError if an interrupted run has logged another plan.
+std::uint32_t add_spare(OperatorClient& client, const SpareAddition& addition);
 void remove_spare(OperatorClient& client, std::uint32_t id);
 void set_maintenance(OperatorClient& client, bool is_in_maintenance);
 

@@ -33,6 +33,13 @@ class OperatorClient {
   protocol::RegistryAnswer query_registry(const protocol::KeyOwner& owner);
   // The same for an owner that must have a key.
   protocol::RegistryState query_known_owner(const protocol::KeyOwner& owner);
+  // The capacity in `answer` is the lower of two, and so may be a liar's. If it is too low, this
+  // waits up to `timeout` for the third replica.
+  bool has_room_for_firm(const protocol::RegistryAnswer& answer, std::uint32_t firm,
+                         Duration timeout) {
+    return firm < answer.firm_capacity ||
+           links_->has_room_for_firm(firm, std::chrono::steady_clock::now() + timeout);
+  }
   protocol::RegistryState query_day_use() { return links_->query_day_use(deadline_); }
   // Logs at most one entry, and returns its index once two disks have it. If the command cannot
   // commit twice and is in the log already, it returns that entry's index or a later one. `message`
@@ -83,7 +90,9 @@ class OperatorClient {
   [[nodiscard]] Json query_replicas() const;
   [[nodiscard]] Duration get_timeout() const { return timeout_; }
   // For an operation that has made progress.
-  void restart_timeout() { deadline_ = std::chrono::steady_clock::now() + timeout_; }
+  void restart_timeout(Duration limit = Duration::max()) {
+    deadline_ = std::chrono::steady_clock::now() + std::min(timeout_, limit);
+  }
   // Polls the status until `find_problem` returns an empty string, and returns that status.
   Json wait_for_status(const std::function<std::string(const Json&)>& find_problem) const;
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/quorum_value.h"
+#include "client/fresh_agreement.h"
 #include "client/second_highest.h"
 #include "config/link_setup.h"
 #include "link/idle_strategy.h"
@@ -18,20 +20,7 @@ using namespace protocol;
 constexpr Duration kMinRepeatInterval = std::chrono::milliseconds(1);
 constexpr Duration kMaxRepeatInterval = std::chrono::milliseconds(20);
 
-// A recovering replica may have lost a command that a lagging one lacks. Its answer counts only if
-// no replica is intact, as after a power loss.
-bool are_unanimous(const RegistryAnswer& first, const RegistryAnswer& second,
-                   const RegistryAnswer& third) {
-  const auto equals_first = [&](const RegistryAnswer& other) {
-    return other.state == first.state && other.freshness != Freshness::kVotePending &&
-           (other.freshness == Freshness::kRecovering) ==
-               (first.freshness == Freshness::kRecovering);
-  };
-  return equals_first(first) && equals_first(second) && equals_first(third);
-}
-
-// A liar can repeat an unconfirmed answer, so that needs all three replicas. Replicas may have
-// different capacities. The result has the lower of two that agree.
+// Replicas may have different capacities. The result has the lower of two that agree.
 template <class Answers>
 std::optional<RegistryAnswer> find_agreement(const Answers& answers) {
   for (std::size_t index = 0; index < kReplicaCount; ++index) {
@@ -39,8 +28,9 @@ std::optional<RegistryAnswer> find_agreement(const Answers& answers) {
     const auto& second = answers.values[(index + 1) % kReplicaCount];
     const auto& third = answers.values[(index + 2) % kReplicaCount];
     if (!first || !second || first->state != second->state) continue;
-    if ((first->freshness == Freshness::kCurrent && second->freshness == Freshness::kCurrent) ||
-        (third && are_unanimous(*first, *second, *third))) {
+    std::vector freshness{first->freshness, second->freshness};
+    if (third && third->state == first->state) freshness.push_back(third->freshness);
+    if (client::are_equal_answers_current(freshness)) {
       return std::ranges::min(*first, *second, {}, &RegistryAnswer::firm_capacity);
     }
   }
@@ -78,6 +68,18 @@ void OperatorLinks::send_request(const OperatorRequest& request) {
 RegistryAnswer OperatorLinks::query_registry(RegistryQuery query, MonotonicTime deadline) {
   query.request_id = ++request_id_;
   return run_query(query, deadline);
+}
+
+bool OperatorLinks::has_room_for_firm(std::uint32_t firm, MonotonicTime deadline) {
+  std::optional<bool> has_room;
+  repeat_query(RegistryQuery{++request_id_}, deadline, [&](const Answers& answers) {
+    slotlog::Answers<bool> reports;
+    std::ranges::transform(answers.values, reports.begin(), [&](const auto& answer) {
+      return answer ? std::optional(firm < answer->firm_capacity) : std::nullopt;
+    });
+    return (has_room = decide_equal_value(reports)).has_value();
+  });
+  return has_room.value_or(false);
 }
 
 RegistryState OperatorLinks::query_day_use(MonotonicTime deadline) {

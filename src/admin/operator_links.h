@@ -21,7 +21,9 @@ class OperatorLinks {
   void send_request(const protocol::OperatorRequest& request);
   // Throws std::runtime_error if two replicas refuse the key, or have not agreed by `deadline`.
   protocol::RegistryAnswer query_registry(protocol::RegistryQuery query, MonotonicTime deadline);
-  // The same for the state after the committed command `number`, without an owner.
+  // Whether two replicas report room for `firm` by `deadline`. It returns once two agree.
+  bool has_room_for_firm(std::uint32_t firm, MonotonicTime deadline);
+  // As query_registry(), for the state after the committed command `number`, without an owner.
   protocol::RegistryState query_command(std::uint64_t number, MonotonicTime deadline);
   protocol::RegistryState query_day_use(MonotonicTime deadline);
   bool is_key_retired(const crypto::PublicKey& key, MonotonicTime deadline);

@@ -10,6 +10,7 @@
 #include "admin/host_resources.h"
 #include "admin/local_nodes.h"
 #include "base/core_count.h"
+#include "base/errors.h"
 #include "config/layout.h"
 #include "config/rdma_checks.h"
 #include "config/storage_options.h"
@@ -66,7 +67,10 @@ class Preflight {
     std::ranges::copy_if(nodes_, std::back_inserter(replicas_),
                          [](const auto& node) { return node.role == link::Role::kReplica; });
     std::vector<const config::ClusterConfig*> configs{&config};
-    for (const config::ClusterConfig& other : options_.other_partitions) configs.push_back(&other);
+    for (config::ClusterConfig& other : options_.other_partitions) {
+      other = promote_local_spares(std::move(other));
+      configs.push_back(&other);
+    }
     for (const config::ClusterConfig* partition : configs) {
       for (const link::PeerIdentity& node : list_local_nodes(*partition)) {
         host_nodes_.emplace_back(partition, node);
@@ -348,7 +352,12 @@ class Preflight {
 
 std::vector<PreflightCheck> run_preflight_checks(const config::ClusterConfig& config,
                                                  const PreflightOptions& options) {
-  return Preflight(config, options).run_checks();
+  const config::ClusterConfig promoted = promote_local_spares(config);
+  if (!has_local_node(promoted)) {
+    throw InputError(fmt::format("no node has both a secret key in {} and an address of this host",
+                                 config.directory.string()));
+  }
+  return Preflight(promoted, options).run_checks();
 }
 
 }  // namespace slotlog::admin

@@ -36,8 +36,8 @@ struct PreflightOptions {
   std::vector<config::ClusterConfig> other_partitions;
 };
 
-// Checks this host for the nodes of `config` that are local. It writes and removes one temporary
-// file on the disk. Throws InputError if no node is local.
+// Checks this host for the nodes of `config` that are local, or that a local spare may run. It
+// writes and removes one temporary file on the disk. Throws InputError if no node is local.
 [[nodiscard]] std::vector<PreflightCheck> run_preflight_checks(const config::ClusterConfig& config,
                                                                const PreflightOptions& options);
 

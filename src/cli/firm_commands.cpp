@@ -77,10 +77,13 @@ class AddFirmCommand final : public SharedStateCommand {
 
   Json change_state(admin::MarketClient& market) override {
     require_whole_market(market, "a firm's id and key");
-    const auto [firm, index] = admin::add_firm(market, rate_limit_, get_public_key());
-    return {{"firm", firm}, {"index", get_value(index)}};
+    addition_ = admin::add_firm(market, rate_limit_, get_public_key());
+    return {{"firm", addition_.id}, {"index", get_value(addition_.index)}};
   }
 
+  void finish_operation() override { addition_.change->finish_addition(); }
+
+  admin::Addition addition_;
   std::uint32_t rate_limit_ = 0;
 };
 

@@ -8,6 +8,7 @@
 #include "config/layout.h"
 #include "gateway/disconnection_wait.h"
 #include "gateway/gateway_key.h"
+#include "gateway/market_users.h"
 #include "gateway/source_networks.h"
 #include "gateway/user_access.h"
 #include "gateway/user_commands.h"
@@ -111,34 +112,15 @@ class GatewayUserCommand final : public SharedStateCommand {
     }
     require_whole_market(market, "a user's password");
     change.firm = protocol::FirmId{firm_.value_or(0)};
-    change.access = select_access(market, name);
-    if (session_number_ && !change.access.can_trade())
-      throw InputError("--session requires a user that trades");
+    const std::optional<protocol::GatewayAccess> access = select_access(market);
+    change.access = access.value_or(protocol::GatewayAccess{});
     if (session_number_) change.session_number = static_cast<std::uint8_t>(*session_number_);
-    check_connection(market, change);
     const std::string password = gateway::generate_password();
-    gateway::set_market_user(market, change, crypto::hash_password(password));
+    change.disconnects = gateway::set_market_user(market, change, access.has_value(),
+                                                  crypto::hash_password(password));
     gateway::retire_user_file(directory, name);
     print_password(password);
     return wait_for_gateways(market, change);
-  }
-
-  // Clears `change.disconnects` for a new user, because each gateway reads every disconnection at
-  // its start. A kept connection must not trade or read as another account than the next login.
-  void check_connection(admin::MarketClient& market, protocol::GatewayUserChange& change) const {
-    const auto users = market.query_partitions([&](admin::OperatorClient& client) {
-      return client.query_gateway_user(change.name, {}).gateway_user;
-    });
-    change.disconnects &= std::ranges::count(users, protocol::GatewayUser{}) != std::ssize(users);
-    const auto is_other_account = [&](const protocol::GatewayUser& user) {
-      return user.is_active && (user.firm != change.firm || user.access != change.access ||
-                                (session_number_ && user.session_number != *session_number_));
-    };
-    if (keeps_connection_ && std::ranges::any_of(users, is_other_account)) {
-      throw InputError(fmt::format(
-          "--keep-connection requires the present firm, session number and access of user {}",
-          name_));
-    }
   }
 
   static admin::Json wait_for_gateways(admin::MarketClient& market,
@@ -147,28 +129,20 @@ class GatewayUserCommand final : public SharedStateCommand {
     return {};
   }
 
-  // A new password must not let a user trade, or change its sequence numbers.
-  protocol::GatewayAccess select_access(admin::MarketClient& market,
-                                        const protocol::GatewayUserName& name) const {
+  // Nothing if the user keeps its access.
+  std::optional<protocol::GatewayAccess> select_access(admin::MarketClient& market) const {
     if (stream_name_) return gateway::make_stream_access(*stream_name_);
     if (reader_id_) {
-      market.query_partitions([&](admin::OperatorClient& client) {
-        return client.query_known_owner({protocol::KeyRole::kReader, *reader_id_});
-      });
+      // The log may have a reader that this cluster.toml lacks.
+      if (!market.get_config().find_public_key({link::Role::kReader, *reader_id_})) {
+        market.query_partitions([&](admin::OperatorClient& client) {
+          return client.query_known_owner({protocol::KeyRole::kReader, *reader_id_});
+        });
+      }
       return protocol::make_drop_copy_access(*reader_id_);
     }
     if (access_) return gateway::parse_access(*access_);
-    const auto users = market.query_partitions([&](admin::OperatorClient& client) {
-      return client.query_gateway_user(name, {}).gateway_user;
-    });
-    const protocol::GatewayUser user =
-        std::ranges::max(users, {}, &protocol::GatewayUser::is_active);
-    if (!user.is_active) return {};
-    if (user.access.kind == protocol::GatewayAccess::Kind::kStream) {
-      throw InputError(
-          fmt::format("user {} reads a public stream; --firm then requires --access", name_));
-    }
-    return user.access;
+    return std::nullopt;
   }
 
   [[nodiscard]] std::string format_result(const admin::Json& /*result*/) const override {

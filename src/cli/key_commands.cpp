@@ -77,10 +77,13 @@ class AddReadOnlyKeyCommand final : public SharedStateCommand {
 
   admin::Json change_state(admin::MarketClient& market) override {
     require_whole_market(market, fmt::format("a {}'s id and key", role_name_));
-    const auto [id, index] = admin::add_read_only_key(market, role_, get_public_key());
-    return {{role_name_, id}, {"index", get_value(index)}};
+    addition_ = admin::add_read_only_key(market, role_, get_public_key());
+    return {{role_name_, addition_.id}, {"index", get_value(addition_.index)}};
   }
 
+  void finish_operation() override { addition_.change->finish_addition(); }
+
+  admin::Addition addition_;
   protocol::KeyRole role_;
   std::string role_name_;
 };

@@ -26,6 +26,11 @@ std::optional<link::NetworkEndpoint> parse_address(const std::optional<std::stri
   throw InputError("--address is '" + *text + "', expected HOST:PORT");
 }
 
+void add_colocation_option(OptionParser& parser, bool& colocates_memnodes) {
+  parser.add_flag("--colocate-memnodes", colocates_memnodes,
+                  "Accept that a replica and a memory node then share a host");
+}
+
 void add_force_option(OptionParser& parser, bool& is_forced) {
   parser.add_flag("--force", is_forced, "Fence the present holder even if it is running");
 }
@@ -35,8 +40,7 @@ class ReplaceNodeCommand final : public OperatorCommand {
     parser.add_option("NAME", name_, "replica-N or memnode-N").set_required();
     parser.add_option("--address", address_, "The new address; by default it stays")
         .set_value_name("HOST:PORT");
-    parser.add_flag("--colocate-memnodes", colocates_memnodes_,
-                    "Accept that a replica and a memory node then share a host");
+    add_colocation_option(parser, colocates_memnodes_);
     add_force_option(parser, is_forced_);
     add_public_key_option(parser);
     parser.set_footer(
@@ -79,7 +83,21 @@ class ReplaceHostCommand final : public OperatorCommand {
   ExitCode run_market(const Market& market) override {
     if (!lost_host_) throw InputError("give --lost-host, or --id with --partition");
     check_lost_host(market);
-    return OperatorCommand::run_market(market);
+    const ExitCode exit_code = OperatorCommand::run_market(market);
+    if (exit_code != ExitCode::kSuccess) return exit_code;
+    for (const config::ClusterConfig& config : market) {
+      admin::finish_host_replacement(config.directory, make_request());
+    }
+    return exit_code;
+  }
+
+  [[nodiscard]] admin::HostReplacement make_request() const {
+    return {id_, lost_host_.value_or(""), host_, is_forced_};
+  }
+
+  void finish_operation() override {
+    if (is_market_member()) return;
+    admin::finish_host_replacement(get_options().cluster_directory, make_request());
   }
 
   // A repetition finds the seats on the new host.
@@ -97,10 +115,7 @@ class ReplaceHostCommand final : public OperatorCommand {
     if (!id_ && !lost_host_) throw InputError("--id or --lost-host is required");
     if (host_) admin::check_host_name(*host_);
     if (lost_host_ && !is_market_member()) check_lost_host({client.get_config()});
-    const std::string name = "replacement-" + (id_ ? std::to_string(*id_) : *lost_host_);
-    const auto nodes =
-        id_ ? admin::replace_host(client, protocol::kReplicaIds.at(*id_), host_, is_forced_)
-            : admin::replace_named_host(client, *lost_host_, host_, is_forced_);
+    const auto nodes = admin::replace_host(client, make_request());
     const config::ClusterConfig config = config::load_cluster_config(client.get_config().directory);
     Json result{{"names", Json::array()}};
     std::vector<std::filesystem::path> key_paths;
@@ -108,7 +123,7 @@ class ReplaceHostCommand final : public OperatorCommand {
       result["names"].push_back(link::format_identity(node));
       key_paths.push_back(config::get_key_path(config.directory, node));
     }
-    result["bundle"] = admin::write_bundle(config, name, key_paths);
+    result["bundle"] = admin::write_bundle(config, make_request().format_name(), key_paths);
     return result;
   }
 
@@ -130,10 +145,11 @@ class AddSpareCommand final : public OperatorCommand {
                     "The seats that it may take. Memory nodes are trusted not to lie, and with "
                     "both roles a lying host could fork the log")
         .set_choices({"replica", "memnode", "both"});
+    add_colocation_option(parser, colocates_memnodes_);
     parser.add_option("--id", id_, "").set_range(0, protocol::kMaxSpareCount - 1).hide_in_help();
     parser.set_footer(
         "Run `slotlog spare` with the printed bundle and id on that host.\n\n"
-        "Example: slotlog add-spare demo --address 10.0.0.9:7400 --role both");
+        "Example: slotlog add-spare demo --address 10.0.0.9:7400");
   }
 
   // A spare has one id in all partitions.
@@ -162,7 +178,9 @@ class AddSpareCommand final : public OperatorCommand {
       throw InputError(fmt::format("the port is {}, expected 1 to {}", address.port, max_port));
     }
     const std::uint32_t id = admin::add_spare(
-        client, {address.host, address.port, role_ != "memnode", role_ != "replica"}, id_);
+        client, {{address.host, address.port, role_ != "memnode", role_ != "replica"},
+                 id_,
+                 colocates_memnodes_});
     const config::ClusterConfig config = config::load_cluster_config(client.get_config().directory);
     return {{"spare", id},
             {"bundle", admin::write_bundle(config, config::format_spare_name(id),
@@ -171,6 +189,7 @@ class AddSpareCommand final : public OperatorCommand {
 
   std::optional<std::string> address_;
   std::string role_ = "replica";
+  bool colocates_memnodes_ = false;
   std::optional<std::uint32_t> id_;
 };
 

@@ -1,5 +1,6 @@
 #include "admin/health.h"
 #include "admin/node_operations.h"
+#include "cli/market_report.h"
 #include "cli/operator_command.h"
 
 namespace slotlog::cli {
@@ -9,12 +10,28 @@ using admin::Json;
 
 class WaitHealthyCommand final : public OperatorCommand {
   void add_own_options(OptionParser& parser) override {
+    std::vector<std::string> conditions = admin::list_health_conditions();
+    conditions.emplace_back(admin::kAgreementCondition);
     parser.add_option("--ignore", ignored_conditions_, "Do not wait for these conditions")
         .split_at_commas()
-        .set_choices(admin::list_health_conditions());
+        .set_choices(conditions);
     parser.set_footer(
         "Succeeds once any one node may fail without a refusal, and otherwise names what is "
-        "missing. Run it before each step of a rolling restart.");
+        "missing. Run it before each step of a rolling restart. A market's partitions must also "
+        "agree.");
+  }
+
+  ExitCode run_market(const Market& market) override {
+    const MonotonicTime deadline = MonotonicTime::clock::now() + get_options().timeout;
+    const auto outcomes = run_partitions(list_partitions(market));
+    const auto is_healthy = [](const PartitionOutcome& outcome) {
+      return outcome.exit_code == ExitCode::kSuccess;
+    };
+    if (std::ranges::all_of(add_missing_partitions(outcomes), is_healthy) &&
+        std::ranges::count(ignored_conditions_, admin::kAgreementCondition) == 0) {
+      admin::wait_for_agreement(get_options(), deadline);
+    }
+    return report_outcomes(outcomes);
   }
 
   Json run_operation(admin::OperatorClient& client) override {

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "base/hex.h"
+#include "cli/standard_output.h"
 
 namespace slotlog::cli {
 
@@ -21,7 +22,8 @@ ExitCode OperatorCommand::run_partition() {
     // The result may rest on a query, as when an operation finds its effect already logged.
     client.wait_until_durable();
     // After the operation, so that a halt or suspension takes effect in the known partitions.
-    return report_result(client.get_config(), format_result(result), client.get_partition_count());
+    return finish_report(
+        report_result(client.get_config(), format_result(result), client.get_partition_count()));
   } catch (const std::exception& error) {
     const auto& outcome = client.get_last_outcome();
     // A refusal, such as that of a repeated removal, also confirms the commands that it rests on.
@@ -32,6 +34,13 @@ ExitCode OperatorCommand::run_partition() {
         "{}. Before this error, {} committed at index {}", error.what(),
         get_action_name(outcome->last_command.command.action), get_value(outcome->last_index)));
   }
+}
+
+ExitCode OperatorCommand::finish_report(ExitCode exit_code) {
+  if (exit_code != ExitCode::kSuccess) return exit_code;
+  flush_standard_output();
+  finish_operation();
+  return exit_code;
 }
 
 void OperatorCommand::check_only_partition(admin::OperatorClient& client) const {

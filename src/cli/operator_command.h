@@ -23,6 +23,10 @@ class OperatorCommand : public MarketCommand {
   [[nodiscard]] virtual std::string format_result(const admin::Json& result) const {
     return result.dump() + "\n";
   }
+  // Called once the result of a complete operation has been written to stdout.
+  virtual void finish_operation() {}
+  // Calls that if `exit_code`, which it returns, is a success.
+  ExitCode finish_report(ExitCode exit_code);
 
  private:
   virtual void add_own_options(OptionParser& parser) = 0;

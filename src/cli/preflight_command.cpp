@@ -36,14 +36,15 @@ class PreflightCommand final : public MarketCommand {
         .accept_size_units();
     parser.add_flag("--strict", is_strict_, "Exit with status 1 on a warning too");
     parser.set_footer(
-        "Checks this host for the nodes that `slotlog up DIR` would run. Exits with 1 if one of "
+        "Checks this host for the nodes that `slotlog up DIR` or its spare would run. Exits with 1 "
+        "if one of "
         "them could not start or would refuse orders. It writes 64 MiB to the disk, so do not run "
         "it under load.");
   }
 
   ExitCode run_market(const Market& market) override {
     const std::vector<std::uint32_t> partitions =
-        select_partitions(market, admin::has_local_node, "has a node on this host");
+        select_partitions(market, admin::has_local_process, "has a node on this host");
     directory_ = market[partitions.front()].directory;
     for (const std::uint32_t number : std::span(partitions).subspan(1)) {
       options_.other_partitions.push_back(market[number]);

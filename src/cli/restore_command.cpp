@@ -39,6 +39,7 @@ class RestoreCommand final : public MarketCommand {
                                               {"last_index", get_value(report.log.last)},
                                               {"segment_count", report.written_segment_count}}
                            .dump());
+    if (!report.end_error.empty()) spdlog::error("{}", report.end_error);
     for (const storage::ArchivedRange& range : report.missing_ranges) {
       spdlog::error(
           "indexes {} to {} were not restored: {} has no undamaged chain that leads to index {} of "
@@ -46,7 +47,8 @@ class RestoreCommand final : public MarketCommand {
           get_value(range.first), get_value(range.last), archive_path_.string(),
           get_value(range.last) + 1);
     }
-    return report.missing_ranges.empty() ? ExitCode::kSuccess : ExitCode::kFailure;
+    return report.missing_ranges.empty() && report.end_error.empty() ? ExitCode::kSuccess
+                                                                     : ExitCode::kFailure;
   }
 
  private:

@@ -53,7 +53,7 @@ ExitCode SharedStateCommand::run_market(const Market& /*market*/) {
                    {"partitions", std::move(partitions)}});
   }
   fmt::print("{}", format_result(result));
-  return report_failures(outcomes);
+  return finish_report(report_failures(outcomes));
 }
 
 void SharedStateCommand::require_whole_market(const admin::MarketClient& market,

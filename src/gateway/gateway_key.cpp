@@ -35,7 +35,9 @@ crypto::PublicKey provide_gateway_key(admin::OperatorClient& client) {
                            .key = change.get_public_key()});
   }
   const crypto::PublicKey key = query_key();
-  if (key == change.get_public_key()) change.save_files();
+  if (key != change.get_public_key()) return key;
+  change.save_files();
+  change.finish_addition();
   return key;
 }
 

@@ -81,7 +81,10 @@ void log_sealed_user(admin::OperatorClient& client, const GatewayUserChange& cha
   for (;;) {
     const RegistryState state = client.query_gateway_user(change.name, change.firm);
     const GatewayUser& user = state.gateway_user;
-    if (user.password_hash == change.password_hash) return;
+    const bool has_number = change.is_import || !change.access.can_trade() ||
+                            change.session_number == GatewayUserChange::kAnySession ||
+                            change.session_number == user.session_number;
+    if (user.password_hash == change.password_hash && has_number) return;
     if (change.is_import && user != GatewayUser{}) {
       return check_imported_user(client.get_config(), user, change, password_hash);
     }
@@ -94,24 +97,6 @@ void set_user(admin::OperatorClient& client, const GatewayUserChange& change,
               const std::string& password_hash) {
   log_user(client, change, password_hash);
   client.wait_until_durable();
-}
-
-void set_market_user(admin::MarketClient& market, GatewayUserChange change,
-                     const std::string& password_hash) {
-  const auto proposals = market.query_partitions([&](admin::OperatorClient& client) {
-    const RegistryState state = client.query_gateway_user(change.name, change.firm);
-    const std::uint8_t number = select_session_number(state.gateway_sessions, change);
-    return std::tuple(state.gateway_sessions.at(number).last_user != change.name, number,
-                      provide_gateway_key(client));
-  });
-  // A number that the user has comes first. Otherwise the lowest is unused in every partition.
-  const auto& [is_new_number, number, key] = *std::ranges::min_element(proposals);
-  if (proposals.size() > 1) change.session_number = number;
-  change.password_hash = crypto::seal_password_hash(password_hash, key);
-  market.run_step([&](admin::OperatorClient& client) {
-    log_sealed_user(client, change);
-    client.wait_until_durable();
-  });
 }
 
 GatewayUserChange make_user_change(const GatewayUserName& name, const GatewayUser& user) {
@@ -128,8 +113,18 @@ void copy_users(admin::OperatorClient& source, admin::OperatorClient& target) {
   for (GatewayUserName name{};; source.restart_timeout(), target.restart_timeout()) {
     const RegistryState state = source.query_next_gateway_user(name);
     name = state.gateway_user_name;
-    if (name == GatewayUserName{}) return;
+    if (name == GatewayUserName{}) break;
     log_sealed_user(target, make_user_change(name, state.gateway_user));
+  }
+  for (std::uint32_t firm = 0; firm < target.get_config().get_firm_count(); ++firm) {
+    source.restart_timeout();
+    target.restart_timeout();
+    const GatewaySessions sessions = source.query_gateway_user({}, FirmId{firm}).gateway_sessions;
+    for (std::uint8_t number = 0; number < kSessionsPerFirm; ++number) {
+      if (sessions[number] == GatewaySession{} || sessions[number].is_assigned) continue;
+      log_change(target, AdminAction::kRemoveGatewayUser,
+                 {sessions[number].last_user, FirmId{firm}, number, /*is_import=*/true});
+    }
   }
 }
 
@@ -155,9 +150,14 @@ void remove_user(admin::MarketClient& market, const GatewayUserChange& change) {
     client.wait_until_durable();
     return true;
   });
-  if (market.is_complete() && std::count(removals.begin(), removals.end(), true) == 0) {
-    throw_unknown_user(change);
+  if (std::count(removals.begin(), removals.end(), true) == 0) {
+    if (market.is_complete()) throw_unknown_user(change);
+    return;
   }
+  // An addition that has missed a partition may still be in transit to it.
+  market.run_step([&](admin::OperatorClient& client) {
+    if (!client.get_last_outcome()) log_change(client, AdminAction::kRemoveGatewayUser, change);
+  });
 }
 
 admin::Json list_users(admin::OperatorClient& client) {

@@ -23,13 +23,11 @@ void log_user(admin::OperatorClient& client, protocol::GatewayUserChange change,
 // The same for a `change` that has the encrypted hash. Only an import needs `password_hash`.
 void log_sealed_user(admin::OperatorClient& client, const protocol::GatewayUserChange& change,
                      const std::string& password_hash = {});
-// Like set_user(), with one session number and one encrypted hash for all partitions.
-void set_market_user(admin::MarketClient& market, protocol::GatewayUserChange change,
-                     const std::string& password_hash);
 // The change that gives another log this active user.
 [[nodiscard]] protocol::GatewayUserChange make_user_change(const protocol::GatewayUserName& name,
                                                            const protocol::GatewayUser& user);
-// Logs the active users of `source` in `target`, without the wait for the disks.
+// Logs the active users of `source` in `target`, and the session numbers that other users have had,
+// without the wait for the disks.
 void copy_users(admin::OperatorClient& source, admin::OperatorClient& target);
 // Sets the networks of an active user, or disconnects a present or removed one, or both.
 void update_user(admin::OperatorClient& client, protocol::GatewayUserChange change);

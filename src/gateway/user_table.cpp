@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "config/layout.h"
 #include "gateway/gateway_key.h"
+#include "gateway/market_users.h"
 #include "gateway/source_networks.h"
 #include "gateway/user_commands.h"
 #include "gateway/user_import.h"
@@ -73,51 +74,73 @@ GatewayUserChange parse_user(const Fields& header, const Fields& fields) {
   return change;
 }
 
-// Predicts the effect of the file's lines on the log.
+// A copy of one partition's user could give back a password or an access that an incomplete command
+// has taken away in another.
+void check_partitions_agree(const std::string& name, const GatewayUser& active_user,
+                            const std::vector<GatewayUser>& users) {
+  for (const GatewayUser& user : users) {
+    if (user.is_active ? user == active_user : user.password_hash != active_user.password_hash)
+      continue;
+    throw InputError(fmt::format(
+        "the partitions disagree on user {0}; `slotlog gateway-user {0}` gives it one password "
+        "with --firm, or removes it",
+        name));
+  }
+}
+
+// Predicts the effect of the file's lines on the logs.
 class ImportPlan {
  public:
-  explicit ImportPlan(admin::OperatorClient& client) : client_(&client) {}
+  explicit ImportPlan(admin::MarketClient& market) : market_(&market) {}
 
   void add_user(GatewayUserChange change) {
     const std::string name = format_user_name(change.name);
     if (!names_.insert(change.name).second)
       throw InputError(fmt::format("user {} is listed twice", name));
-    config::check_identity(client_->get_config(), {link::Role::kFirm, get_value(change.firm)});
-    client_->restart_timeout();
-    const RegistryState state = client_->query_gateway_user(change.name, change.firm);
-    GatewaySessions& sessions =
-        sessions_by_firm_.try_emplace(change.firm, state.gateway_sessions).first->second;
-    const GatewayUser& user = state.gateway_user;
-    if (!user.is_active) {
-      change.session_number = select_session_number(sessions, change);
-      sessions[change.session_number] = {change.name, true};
+    config::check_identity(market_->get_config(), {link::Role::kFirm, get_value(change.firm)});
+    MarketUser market_user{.sessions = planned_sessions_[change.firm]};
+    for (const RegistryState& state : market_->query_partitions([&](admin::OperatorClient& client) {
+           client.restart_timeout();
+           return client.query_gateway_user(change.name, change.firm);
+         })) {
+      market_user.add_state(change.name, state);
+    }
+    require_first_partition(*market_);
+    const auto active_user = std::ranges::find_if(market_user.users, &GatewayUser::is_active);
+    if (active_user == market_user.users.end()) {
+      change.session_number = select_session_number(market_user.sessions, change);
+      planned_sessions_[change.firm][change.session_number] = {change.name, true};
       return changes.push_back(change);
     }
+    const GatewayUser& user = *active_user;
+    check_partitions_agree(name, user, market_user.users);
     if (!user.access.can_trade() || user.firm != change.firm ||
-        choose_session_number(sessions, change) != user.session_number ||
+        choose_session_number(market_user.sessions, change) != user.session_number ||
         (change.sets_networks && user.networks != change.networks)) {
       throw InputError(fmt::format(
           "the log has user {} with firm {}, session {} and allow {}; `slotlog gateway-user` "
           "changes it",
           name, get_value(user.firm), user.session_number, format_networks(user.networks)));
     }
+    if (std::ranges::all_of(market_user.users, &GatewayUser::is_active)) return;
     changes.push_back(make_user_change(change.name, user));
   }
 
-  // One per line. That of a user that the log has includes its encrypted password hash.
+  // One per user that a partition lacks. It has the encrypted password hash if another has the
+  // user.
   std::vector<GatewayUserChange> changes;
 
  private:
-  admin::OperatorClient* client_;
+  admin::MarketClient* market_;
   std::set<GatewayUserName> names_;
-  std::map<FirmId, GatewaySessions> sessions_by_firm_;
+  std::map<FirmId, GatewaySessions> planned_sessions_;
 };
 
-std::vector<GatewayUserChange> plan_import(admin::OperatorClient& client,
+std::vector<GatewayUserChange> plan_import(admin::MarketClient& market,
                                            const std::filesystem::path& path,
                                            const std::string& text) {
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-  ImportPlan plan(client);
+  ImportPlan plan(market);
   std::size_t line_number = 0;
   try {
     std::istringstream lines(
@@ -150,31 +173,23 @@ void import_user_table(
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", path.string(), error.what()));
   }
-  const auto plans = market.query_partitions(
-      [&](admin::OperatorClient& client) { return plan_import(client, path, text); });
-  const auto is_new = [](const GatewayUserChange& change) {
-    return change.password_hash == crypto::SealedPasswordHash{};
-  };
   std::optional<crypto::PublicKey> key;
-  for (std::size_t line = 0; line < plans.front().size(); ++line) {
-    std::vector<GatewayUserChange> changes;
-    changes.reserve(plans.size());
-    for (const auto& plan : plans) changes.push_back(plan[line]);
-    if (std::ranges::none_of(changes, is_new)) continue;
+  for (GatewayUserChange change : plan_import(market, path, text)) {
     // A user that an earlier run has logged in some partition keeps its password.
-    GatewayUserChange change = std::ranges::min(changes, {}, [&](const GatewayUserChange& other) {
-      return std::pair(is_new(other), other.session_number);
-    });
-    if (is_new(change)) {
+    if (change.password_hash == crypto::SealedPasswordHash{}) {
       if (!key) key = market.collect_results(provide_gateway_key).front();
       const std::string password = generate_password();
       report_password(format_user_name(change.name), password);
       change.password_hash = crypto::seal_password_hash(crypto::hash_password(password), *key);
     }
-    market.run_step([&](admin::OperatorClient& client) {
-      client.restart_timeout();
-      log_sealed_user(client, change);
-    });
+    for (const bool is_first : {true, false}) {
+      market.run_step([&](admin::OperatorClient& client) {
+        client.restart_timeout();
+        if ((client.get_config().settings.partition == 0) == is_first)
+          log_sealed_user(client, change);
+      });
+      require_first_partition(market);
+    }
   }
   market.run_step(&admin::OperatorClient::wait_until_durable);
 }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "config/key_owner.h"
 #include "config/link_setup.h"
 #include "config/membership.h"
 #include "config/membership_store.h"
@@ -70,6 +71,11 @@ void Agent::adopt_link(std::unique_ptr<link::Link> link) {
   poller_.wake();
 }
 
+void Agent::set_registry(std::shared_ptr<const Registry> registry) {
+  const std::lock_guard lock(mutex_);
+  registry_.swap(registry);
+}
+
 Observation Agent::get_observation() const {
   const MonotonicTime now = MonotonicTime::clock::now();
   const std::lock_guard lock(mutex_);
@@ -110,6 +116,7 @@ link::PassResult Agent::run_pass() {
     tick_time_ = now;
     next_tick_time_ = now + compute_tick_delay(*config_);
     follow_config(live_config_->reload_config());
+    close_void_links();
     const Reachability reachability = silence_.update_reachability(*config_, now);
     const std::lock_guard lock(mutex_);
     own_answer_.reachability = reachability;
@@ -176,6 +183,22 @@ void Agent::add_contact(const crypto::PublicKey& key, const MembershipQuery& que
         "spare-{} has other shared settings than this node, so it takes no seat; correct its "
         "cluster.toml and restart it",
         id);
+  }
+}
+
+// A replaced host keeps its link, from which it learns of its replacement. That identity is its
+// key's alone, so the link uses no quota of a successor.
+void Agent::close_void_links() {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<const Registry> registry = registry_;
+  lock.unlock();
+  for (const std::unique_ptr<link::Link>& link : links_) {
+    const link::PeerIdentity& peer = link->get_peer();
+    if (peer.role == link::Role::kHost) continue;
+    const bool is_void = registry ? config::is_key_void(*registry, peer, link->get_peer_key())
+                                  : config_->find_public_key(peer) != link->get_peer_key() ||
+                                        config::is_key_retired(*config_, link->get_peer_key());
+    if (is_void) link->close_link();
   }
 }
 

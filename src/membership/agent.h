@@ -9,6 +9,7 @@
 #include "link/polling_loop.h"
 #include "membership/observation.h"
 #include "membership/silence_tracker.h"
+#include "protocol/registry.h"
 
 namespace slotlog::membership {
 
@@ -29,7 +30,10 @@ class Agent {
     return link.get_link_index() == config::kMembershipLinkIndex ||
            link.get_peer().role == link::Role::kHost;
   }
+  // The agent closes the link within kQueryInterval of its key's retirement.
   void adopt_link(std::unique_ptr<link::Link> link);
+  // A replica's record of the void keys. Without it, only the configuration's keys are valid.
+  void set_registry(std::shared_ptr<const protocol::Registry> registry);
 
   [[nodiscard]] Observation get_observation() const;
   void set_report(const protocol::MemnodeReport& report);
@@ -47,6 +51,7 @@ class Agent {
   link::PassResult run_pass();
   void store_change(const protocol::CertifiedChange& certified);
   void follow_config(std::shared_ptr<const config::ClusterConfig> config);
+  void close_void_links();
   std::size_t answer_queries(MonotonicTime now);
   void add_contact(const crypto::PublicKey& key, const protocol::MembershipQuery& query,
                    MonotonicTime now);
@@ -76,6 +81,7 @@ class Agent {
   protocol::MembershipAnswer own_answer_;
   std::map<crypto::PublicKey, ReceivedAnswer> answers_;
   std::optional<protocol::CertifiedChange> added_change_;
+  std::shared_ptr<const protocol::Registry> registry_;
 
   std::thread thread_;
 };

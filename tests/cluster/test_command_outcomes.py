@@ -96,8 +96,11 @@ def test_repeated_add_firm_applies_its_own_rate(cluster: Cluster) -> None:
         cluster.read_output("send-message", "unrelated")
         return int(json.loads(cluster.read_output("add-firm", *arguments))["index"])
 
-    assert repeat_interrupted_command() == added["index"]
-    assert cluster.wait_for_entry(repeat_interrupted_command("--rate", 100))["rate_limit"] == 100
+    for rate in (0, 100):
+        entry = cluster.wait_for_entry(repeat_interrupted_command("--rate", rate))
+        assert (entry["action"], entry["subject"], entry["rate_limit"]) == (
+            "set_rate_limit", added["firm"], rate)
+    assert list_actions(cluster).count("add_firm") == 1
 
 
 def test_status_distinguishes_an_incomplete_halt(cluster: Cluster) -> None:

@@ -126,15 +126,15 @@ def test_a_gateway_user_has_one_password(market: Market, tmp_path: Path) -> None
     table_path.write_text("name,firm\nBETA,1\n")
     market.start(2)
     cluster.read_output("gateway-user", "OLD", "--firm", 1)
-    market.stop_partitions(0)
-    assert len(market.run_incomplete(0, "gateway-user", "ACME", "--firm", 1).split()) == 1
-    market.run_incomplete(0, "import-gateway-users", table_path)
-    market.run_incomplete(0, "gateway-user", "OLD", "--remove")
-    market.start_partitions(0)
+    market.stop_partitions(1)
+    assert len(market.run_incomplete(1, "gateway-user", "ACME", "--firm", 1).split()) == 1
+    market.run_incomplete(1, "import-gateway-users", table_path)
+    market.run_incomplete(1, "gateway-user", "OLD", "--remove")
+    market.start_partitions(1)
     market.wait_for_disagreements("gateway_users")
     assert {(user["partition"], user["name"]) for user in map(
         json.loads, cluster.read_output("list-gateway-users").splitlines())} == {
-            (0, "OLD"), (1, "ACME"), (1, "BETA")}
+            (1, "OLD"), (0, "ACME"), (0, "BETA")}
 
     assert cluster.read_output("import-gateway-users", table_path) == ""
     cluster.read_output("gateway-user", "ACME", "--firm", 1)

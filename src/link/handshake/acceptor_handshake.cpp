@@ -75,7 +75,7 @@ void AcceptorHandshake::handle_proof(const ProofMessage& proof) {
   }
   const LinkParameters& parameters = get_parameters();
   reservation_ = policy_->reserve_quota(
-      parameters.peer, parameters.inbound_ring_bytes + parameters.outbound_ring_bytes);
+      parameters.peer, peer_key_, parameters.inbound_ring_bytes + parameters.outbound_ring_bytes);
   if (!reservation_) return refuse_peer(FailureReason::kOutOfResources);
   get_channel().set_reservation(reservation_);
   offer_inbound_ring();

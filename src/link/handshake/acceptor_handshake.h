@@ -16,7 +16,9 @@ struct AcceptPolicy {
   std::function<RingSizes(const LinkRequest&)> choose_ring_sizes;
   // Called once the peer has proved its key. Returns a reservation that lasts until it is
   // destroyed, or null to refuse the peer.
-  std::function<std::shared_ptr<void>(const PeerIdentity&, std::size_t ring_bytes)> reserve_quota;
+  std::function<std::shared_ptr<void>(const PeerIdentity&, const crypto::PublicKey&,
+                                      std::size_t ring_bytes)>
+      reserve_quota;
   // Empty if the keys are always current.
   KeyTimeSource get_key_time;
 };

@@ -12,9 +12,11 @@ constexpr std::size_t kMaxSubscriberRingBytes = 512 * kMebibyte;
 
 }  // namespace
 
-std::shared_ptr<void> PeerQuota::reserve_link(const PeerIdentity& peer, std::size_t ring_bytes) {
+std::shared_ptr<void> PeerQuota::reserve_link(const PeerIdentity& peer,
+                                              const crypto::PublicKey& key,
+                                              std::size_t ring_bytes) {
   const std::lock_guard lock(mutex_);
-  Usage& usage = usage_by_peer_[peer];
+  Usage& usage = usage_by_peer_[{peer, key}];
   const std::size_t firm_bytes = peer.role == Role::kFirm ? ring_bytes + kBytesPerLink : 0;
   const std::size_t extra_bytes =
       usage.link_count > 0 || ring_bytes > kMaxFirstLinkRingBytes ? firm_bytes : 0;

@@ -9,8 +9,8 @@
 
 namespace slotlog::link {
 
-// Bounds the links and the ring memory of each identity, and the memory of all firms' links
-// together. Thread-safe; create it with make_shared.
+// Bounds the links and the ring memory of each key of an identity, and the memory of all firms'
+// links together. Thread-safe; create it with make_shared.
 class PeerQuota : public std::enable_shared_from_this<PeerQuota> {
  public:
   struct Usage {
@@ -26,13 +26,15 @@ class PeerQuota : public std::enable_shared_from_this<PeerQuota> {
 
   // Returns null if `peer` would exceed a limit. Destroying the result frees the reservation.
   [[nodiscard]] std::shared_ptr<void> reserve_link(const PeerIdentity& peer,
+                                                   const crypto::PublicKey& key,
                                                    std::size_t ring_bytes);
 
  private:
   Usage limit_;
   std::size_t max_firm_bytes_;
   std::mutex mutex_;
-  std::map<PeerIdentity, Usage> usage_by_peer_;
+  // The rings that the holder of a retired key leaves unread must not count for its successor.
+  std::map<std::pair<PeerIdentity, crypto::PublicKey>, Usage> usage_by_peer_;
   std::size_t firm_bytes_ = 0;
   // The part of it in large links and in each firm's further links. It may reach only half of the
   // limit, so that a few firms cannot lock out the others.

@@ -95,6 +95,7 @@ LinkStage::LinkStage(const config::ClusterConfig& config, const link::Credential
       listener_(std::in_place, credentials,
                 make_listener_options(config, credentials.identity, channels.catch_up,
                                       *channels.control.poller)) {
+  agent.set_registry(checked_registry_);
   const config::Transport transport = config.get_transport(Role::kReplica);
   for (const link::PeerIdentity& node : config::list_nodes()) {
     const bool is_replica = node.role == Role::kReplica;
@@ -119,6 +120,7 @@ std::size_t LinkStage::run_pass(MonotonicTime now) {
   if (channels_->registry.has_replaced(*checked_registry_)) {
     checked_registry_ = channels_->registry.get_registry();
     registry_->close_void_links(*checked_registry_);
+    agent_->set_registry(checked_registry_);
   }
   std::size_t link_count = 0;
   for (Dialer& dialer : dialers_) {

@@ -204,19 +204,70 @@ class LogRestoration {
   RestorationReport report_;
 };
 
-// The end of the archive's valid entries that follow `tip` without a gap; `tip` if there are none.
-LogTip find_archived_end(const Options& options, const fs::path& archive_path, LogTip tip) {
-  try {
-    Archive archive(archive_path, options.first_disputed_indexes);
-    archive.visit_batches(tip.next_index, [&](const protocol::DigestedBatch& batch) {
-      if (!verify_digested_batch(batch, tip)) return false;
-      tip = get_tip(batch.record.header);
-      return true;
-    });
-  } catch (const std::runtime_error&) {
-    // The entries before a gap, damage or a void entry are valid.
+// The highest index that the archive's names, blocks or manifest state, and that is not void.
+protocol::LogIndex find_last_stated_index(const Archive& archive) {
+  protocol::LogIndex last_index = archive.find_listed_range().last;
+  for (const SegmentFile& file : archive.get_segments()) {
+    if (!file.tip || file.has_other_history() || archive.describe_void_entries(file, *file.tip))
+      continue;
+    last_index = std::max({last_index, get_last_index(*file.tip), file.named_last_index});
   }
-  return tip;
+  return last_index;
+}
+
+// Advances `tip` over the archive's entries that follow it without a gap. Returns why the later
+// ones are unusable; empty if there are none, or they are void.
+std::string follow_archive(const Options& options, const fs::path& archive_path, LogTip& tip) {
+  std::optional<Archive> archive;
+  std::string cause;
+  try {
+    archive.emplace(archive_path, options.first_disputed_indexes);
+    archive->visit_batches(tip.next_index, [&](const protocol::DigestedBatch& batch) {
+      if (verify_digested_batch(batch, tip)) {
+        tip = get_tip(batch.record.header);
+      } else {
+        cause = "the archive does not continue the replica's log";
+      }
+      return cause.empty();
+    });
+  } catch (const std::runtime_error& error) {
+    cause = error.what();
+  }
+  if (cause.empty()) return {};
+  const protocol::LogIndex last_index =
+      archive ? find_last_stated_index(*archive) : protocol::LogIndex{};
+  if (last_index >= tip.next_index) {
+    return fmt::format("indexes {} to {} were not restored: {}", get_value(tip.next_index),
+                       get_value(last_index), cause);
+  }
+  const auto is_next_entry_void = [&](const SegmentFile& file) {
+    return file.is_selected && file.id.first_index <= tip.next_index &&
+           archive->describe_void_entries(
+               file, {.next_index = protocol::LogIndex{get_value(tip.next_index) + 1}});
+  };
+  if (archive && tip.next_index < archive->get_tip().next_index &&
+      std::ranges::any_of(archive->get_segments(), is_next_entry_void)) {
+    return {};
+  }
+  return fmt::format("any entries from index {} on were not restored: {}",
+                     get_value(tip.next_index), cause);
+}
+
+// A backup from a clean stop looks intact, and only the operator knows whether the replica has
+// voted since then.
+std::string describe_later_entries(const Options& options, const fs::path& archive_path,
+                                   const LogTip& tip) try {
+  const protocol::LogIndex last_index =
+      find_last_stated_index(Archive(archive_path, options.first_disputed_indexes));
+  if (last_index < tip.next_index) return {};
+  return fmt::format(
+      "indexes {} to {} were not restored: they follow the log of a replica that looks intact, and "
+      "that fetches them from its peers. If its files are from a backup, remove {} and run restore "
+      "again",
+      get_value(tip.next_index), get_value(last_index),
+      get_shutdown_record_path(options.data_directory).string());
+} catch (const std::runtime_error& error) {
+  return fmt::format("the end of the archive is unknown: {}", error.what());
 }
 
 }  // namespace
@@ -229,7 +280,7 @@ RestorationReport restore_log(Options options, const fs::path& archive_path) {
                                  options.data_directory.string(), id));
   }
   refuse_incomplete_import(options);
-  const StoppedReplica replica(options);
+  const StoppedReplica replica(options, /*accepts_partial_restoration=*/true);
   LogRestoration restoration(options, get_archive_directory(archive_path));
   if (!replica.has_log() && !restoration.can_create_log()) {
     throw std::runtime_error(fmt::format(
@@ -239,9 +290,14 @@ RestorationReport restore_log(Options options, const fs::path& archive_path) {
   }
   // Only a replica that has lost its votes may take entries beyond its own log.
   LogTip end = restoration.find_own_end(replica.get_durable_tip());
-  if (!replica.get_damage().empty()) end = find_archived_end(options, archive_path, end);
+  const std::string end_error =
+      replica.get_damage().empty()
+          ? describe_later_entries(options, archive_path, replica.get_committed_tip())
+          : follow_archive(options, archive_path, end);
   create_directories_durably(get_segment_directory(options.data_directory));
-  return restoration.restore_before(end);
+  RestorationReport report = restoration.restore_before(end);
+  report.end_error = end_error;
+  return report;
 }
 
 }  // namespace slotlog::storage

@@ -10,6 +10,8 @@ struct RestorationReport {
   std::size_t written_segment_count = 0;
   // Entries between the archive's first and last one that the replica still lacks, newest first.
   std::vector<ArchivedRange> missing_ranges;
+  // Which of the archive's entries after `log` are unusable, and why; empty if none are.
+  std::string end_error;
 };
 
 // Gives a stopped replica the entries of the archive at `archive_path` that it has trimmed, lost or

@@ -121,7 +121,7 @@ void refuse_missing_log_start(const Options& options) {
     return;
   throw std::runtime_error(
       fmt::format("{} is missing, and the segments do not begin at index 1; start replica {} and "
-                  "stop it with SIGTERM",
+                  "stop it with SIGTERM, or repeat `slotlog restore` if that was interrupted",
                   path.string(), get_value(options.owner.replica)));
 }
 

@@ -19,11 +19,12 @@ RankedPosition find_claim(const ViewRecord& view_record, const RankedPosition& v
 
 }  // namespace
 
-StoppedReplica::StoppedReplica(Options options)
+StoppedReplica::StoppedReplica(Options options, bool accepts_partial_restoration)
     : options_(std::move(options)),
       lock_(acquire_replica_lock(options_)),
       catalog_(options_.data_directory) {
-  if (const auto state = read_disk_state(options_.data_directory)) {
+  const auto state = read_disk_state(options_.data_directory);
+  if (state) {
     epoch_ = state->epoch;
     // Once the next generation has started, its files are refused like any later ones.
     is_converted_ = state->owner.cluster.generation == options_.owner.cluster.generation + 1 &&
@@ -31,7 +32,7 @@ StoppedReplica::StoppedReplica(Options options)
   }
   if (is_converted_) damage_ = "an interrupted recovery already converted it";
   const bool is_current = is_current_generation(make_file_options());
-  refuse_missing_log_start(options_);
+  if (state || !accepts_partial_restoration) refuse_missing_log_start(options_);
   if (!is_current) {
     damage_ = "it has no log of this generation";
   } else if (!can_replay_log(make_file_options())) {

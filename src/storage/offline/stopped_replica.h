@@ -12,7 +12,9 @@ namespace slotlog::storage {
 class StoppedReplica {
  public:
   // Throws if the replica is running.
-  explicit StoppedReplica(Options options);
+  // With `accepts_partial_restoration`, it opens the segments that an interrupted restore_log() has
+  // written into an empty directory, as a log that lacks its beginning.
+  explicit StoppedReplica(Options options, bool accepts_partial_restoration = false);
   StoppedReplica(StoppedReplica&&) = delete;
 
   // False if the files are missing, unusable or of a superseded generation.

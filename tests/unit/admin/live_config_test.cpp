@@ -93,7 +93,8 @@ TEST_F(LiveConfigTest, NewKeyIsValidWithoutAHandshake) {
 TEST_F(LiveConfigTest, NoNodeCanTakeAFormerKey) {
   replace_key();
   EXPECT_THROW(
-      KeyChange(config_.directory, {link::Role::kReplica, 2}, config_.find_public_key(kIdentity)),
+      KeyChange(config_.directory, {link::Role::kReplica, 2}, config_.find_public_key(kIdentity))
+          .save_files(),
       InputError);
 }
 

@@ -57,7 +57,9 @@ struct ScriptedEnd {
 inline AcceptPolicy make_test_policy() {
   return {{Role::kReplica, Role::kFirm},
           choose_default_ring_sizes,
-          [](const PeerIdentity&, std::size_t) { return std::make_shared<int>(); }};
+          [](const PeerIdentity&, const crypto::PublicKey&, std::size_t) {
+            return std::make_shared<int>();
+          }};
 }
 
 }  // namespace slotlog::link
