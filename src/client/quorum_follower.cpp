@@ -15,7 +15,7 @@ using protocol::kReplicaCount;
 constexpr std::uint64_t kMaxLagEntries = 1'000'000;
 constexpr Duration kRewindInterval = std::chrono::seconds(1);
 // After this, a replica that has not reported its start counts as the faulty one.
-constexpr Duration kThirdAnswerTimeout = std::chrono::seconds(1);
+constexpr Duration kThirdAnswerTimeout = std::chrono::milliseconds(1000);
 
 bool are_equal(const Entry& left, const Entry& right) {
   return left.timestamp_ns == right.timestamp_ns && left.session == right.session &&
