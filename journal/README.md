@@ -90,6 +90,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [The engines' files at a second site](failover-with-engine-files.md)
 - [Operating a market](operating-a-market.md)
 - [The routing map](routing-map.md)
+- [The replicas enforce one owner for each key](routing-enforcement.md)
 - [Packets on a long path](long-path-packets.md)
 - [The CPU of an idle partition](idle-cpu.md)
 - [Promoting a second site](site-promotion.md)

@@ -34,7 +34,7 @@ The model found two faults in my first withdrawal, both with two owners. It skip
 latest day's table as the reference, although a partition in between may have been closed by itself with another one. The model also has the fault of `resume` that a tester found:
 it ran in a partition that had not answered its check.
 
-A `move-keys` that starts between the check and the close can still leave a key without an owner. Excluding that needs a lock in every partition, including one that is down. Both commands then fail.
+A `move-keys` that started between the check and the close could still leave a key without an owner, until [the replicas enforced the check](routing-enforcement.md).
 
 ## How a client gets the map
 

@@ -12,7 +12,7 @@ import pytest
 
 from harness.cluster import REPLICA_IDS, REPLICAS, Cluster
 from harness.gateway import Connection, Gateway, format_login
-from harness.market import get_partition_directory
+from harness.market import Market, get_partition_directory
 from harness.ouch import format_enter_order, get_token
 from harness.process import Process
 from harness.python_package import load_package
@@ -306,6 +306,7 @@ def test_incomplete_move_leaves_no_key_without_a_partition(cluster: Cluster,
     result = cluster.run_command("close-day")
     assert result.returncode == 0 and "giving the late partitions" in result.stderr, result
     assert list_owners(second_key) == [1, 1]
+    Market(cluster).wait_for_disagreements()
 
 
 @on_shared_memory

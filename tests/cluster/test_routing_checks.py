@@ -196,7 +196,9 @@ def test_copies_of_three_days_get_the_latest_table(market: Market, tmp_path: Pat
     copy_partition(market, copy, owner)
     market.stop_partitions(0, 1, 2)
     cluster.directory = copy_client_files(cluster.directory, tmp_path / "second-site", 3)
+    key_path = (cluster.directory / "keys" / "operator-0.key").rename(tmp_path / "operator-0.key")
     cluster.read_output("promote", "--standby", copy)
+    key_path.rename(cluster.directory / "keys" / "operator-0.key")
     market.start_partitions(0, 1, 2)
     assert [market.submit_order(partition, 0) for partition in (owner, third)] == [True, False]
     close_day(market)
