@@ -14,6 +14,7 @@ install(FILES README.md CHANGELOG.md TYPE DOC)
 install(DIRECTORY docs examples TYPE DOC PATTERN CMakeLists.txt EXCLUDE PATTERN __pycache__ EXCLUDE)
 # The example exchange includes it.
 install(FILES src/base/huge_page_allocator.h DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples/base)
+install(PROGRAMS scripts/hide_replica_data.sh TYPE BIN RENAME slotlog-hide-replica-data)
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN *.service)
 install(FILES deploy/systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME slotlog.conf)
 install(FILES deploy/prometheus/alerts.yml deploy/prometheus/prometheus.yml

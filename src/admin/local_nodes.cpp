@@ -73,7 +73,9 @@ NodeCommand make_node_command(const config::ClusterConfig& config, const link::P
                               const std::string& engine_command) {
   const std::string id = std::to_string(node.id);
   if (node.role == link::Role::kEngine) {
-    const std::string script = fmt::format(R"(exec {} "$@")", engine_command);
+    // slotlog-market@ sets the variable.
+    const std::string script =
+        fmt::format(R"(exec $SLOTLOG_ENGINE_LAUNCHER {} "$@")", engine_command);
     return {"/bin/sh", {"-c", script, "sh", config.directory, "--replica", id}};
   }
   NodeCommand command{
