@@ -6,7 +6,6 @@
 
 #include "base/quorum_value.h"
 #include "client/fresh_agreement.h"
-#include "client/second_highest.h"
 #include "config/link_setup.h"
 #include "link/idle_strategy.h"
 
@@ -110,7 +109,7 @@ void OperatorLinks::wait_until_durable(MonotonicTime deadline) {
     std::ranges::transform(answers.values, reports.begin(), [](const auto& answer) {
       return answer ? answer->durable_index : LogIndex{};
     });
-    durable_index_ = std::max(durable_index_, client::get_second_highest(reports));
+    durable_index_ = std::max(durable_index_, get_second_highest(reports));
     return durable_index_ >= observed_index_;
   };
   if (repeat_query(RegistryQuery{++request_id_}, deadline, is_durable)) return;

@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "client/second_highest.h"
+#include "base/quorum_value.h"
 
 namespace slotlog::admin {
 namespace {
@@ -27,7 +27,7 @@ std::optional<double> find_agreed_value(const Json& status, const char* key) {
       values.at(index) = replica.at(key).get<double>();
     }
   }
-  return client::get_second_highest(values);
+  return get_second_highest(values);
 }
 
 }  // namespace

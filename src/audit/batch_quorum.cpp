@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "base/quorum_value.h"
 #include "client/quorum_follower.h"
-#include "client/second_highest.h"
 #include "config/link_setup.h"
 
 namespace slotlog::audit {
@@ -171,7 +171,7 @@ std::uint64_t BatchQuorum::get_durable_index() const {
     const std::optional<LogIndex> index = replicas_[replica].get_stream().get_durable_index();
     if (index && replicas_[replica].is_connected()) indexes[replica] = get_value(*index);
   }
-  return client::get_second_highest(indexes).value_or(0);
+  return get_second_highest(indexes).value_or(0);
 }
 
 void BatchQuorum::check_start() const { client::check_quorum_start(replicas_, next_index_); }
@@ -198,7 +198,7 @@ MonotonicTime BatchQuorum::get_next_deadline(MonotonicTime now) const {
 }
 
 std::optional<std::uint64_t> BatchQuorum::get_committed_index() const {
-  return client::get_second_highest(client::list_committed_indexes(replicas_));
+  return get_second_highest(client::list_committed_indexes(replicas_));
 }
 
 std::string BatchQuorum::describe_connect_failures() const {

@@ -1,6 +1,6 @@
 #include "audit/copy_lag.h"
 
-#include "client/second_highest.h"
+#include "base/quorum_value.h"
 
 namespace slotlog::audit {
 
@@ -25,7 +25,7 @@ void CopyProgress::add_reports(const CommitReports& reports, std::uint64_t durab
 }
 
 std::optional<MonotonicTime> CopyProgress::get_complete_time() const {
-  return client::get_second_highest(reached_times_);
+  return get_second_highest(reached_times_);
 }
 
 }  // namespace slotlog::audit

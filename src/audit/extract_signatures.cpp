@@ -6,8 +6,8 @@
 #include <thread>
 #include <utility>
 
+#include "base/quorum_value.h"
 #include "client/log_source.h"
-#include "client/second_highest.h"
 #include "config/link_setup.h"
 
 namespace slotlog::audit {
@@ -177,7 +177,7 @@ ExtractProof SignatureCollector::collect_signatures(const ExtractQuery& query, D
       deadline += kMaxScanTimeRatio * (now - previous_time);
     std::array<std::uint64_t, kReplicaCount> first_indexes{};
     std::ranges::transform(sources_, first_indexes.begin(), &SignatureSource::get_first_index);
-    if (client::get_second_highest(first_indexes) != 0 || has_timed_out(sources_, now - timeout) ||
+    if (get_second_highest(first_indexes) != 0 || has_timed_out(sources_, now - timeout) ||
         now >= deadline || stop_token.stop_requested()) {
       const std::string message = fmt::format(
           "no two replicas signed the same extract: {}; {}; {}", sources_[0].describe_state(),

@@ -4,8 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/status_query.h"
+#include "base/quorum_value.h"
 #include "base/shutdown_signal.h"
-#include "client/second_highest.h"
 #include "config/market.h"
 
 namespace slotlog::bench {
@@ -95,7 +95,7 @@ std::optional<MonotonicTime> EchoEngines::find_apply_time(std::uint64_t index,
     const std::uint64_t sample_index = index / kSampleInterval;
     return sample_index < samples.size() ? samples[sample_index] : MonotonicTime::max();
   });
-  const MonotonicTime time = client::get_second_highest(times);
+  const MonotonicTime time = get_second_highest(times);
   return time == MonotonicTime::max() ? std::nullopt : std::optional(time);
 }
 
