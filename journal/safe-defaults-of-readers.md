@@ -27,7 +27,9 @@ The C API has no default replica, so only its documentation changed.
 
 Without the wait, an order on the old connection could commit for 200 ms after the command had returned. Each gateway now reports the last
 disconnection that its order stages have applied. The command ignores a gateway that has been silent for 3 s, because a crashed one would
-otherwise block every change. Such a gateway, if it was only paused, can submit until its next query is answered.
+otherwise block every change. So an order stage that notices a pause of 1 s holds its orders until the next query has ended, at most about 200 ms later.
+It cannot wait for an answer, because a gateway without the current gateway key gets none, and must keep its connections.
+A gateway that can submit orders but not query the replicas therefore keeps a removed user's connection.
 A new user's entry has no flag, because a starting gateway reads every disconnection with a query of its own.
 
 ## Costs

@@ -27,6 +27,7 @@ ClusterMonitor::ClusterMonitor(const std::string& name, UserDirectory& users,
 }
 
 void ClusterMonitor::run_pass() {
+  const MonotonicTime query_time = MonotonicTime::clock::now();
   const std::optional<protocol::GatewayDisconnection> disconnection = query_disconnection();
   statistics_->is_cluster_reachable = disconnection.has_value();
   if (disconnection && disconnection->index > disconnection_index_) {
@@ -40,6 +41,12 @@ void ClusterMonitor::run_pass() {
       group.monitor_to_orders.flush_tasks();
     }
     return;
+  }
+  // Also after a failed query, so that connections outlast a missing gateway key.
+  for (GroupQueues& group : *queues_) {
+    group.monitor_to_orders.post_task(
+        [query_time](OrderStage& stage) { stage.confirm_users(query_time); });
+    group.monitor_to_orders.flush_tasks();
   }
   if (pending_task_count_ == 0) report_.disconnection_index = disconnection_index_;
   send_report(statistics_->stalled_stage_count > 0 ? protocol::GatewayState::kOutputStalled

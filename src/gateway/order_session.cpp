@@ -138,8 +138,9 @@ bool OrderSession::submit_order(ByteSpan payload) {
     return true;
   }
   const SubmitStatus status =
-      login_.is_day_closed
-          ? SubmitStatus::kSessionEnded
+      login_.is_day_closed ? SubmitStatus::kSessionEnded
+      : context_->pause_end_time
+          ? SubmitStatus::kBackPressure
           : context_->client.submit(*session_, payload, protocol::get_value(login_.address.id));
   // The report of a resume may be unread, so kHalted counts only after another poll of the client.
   is_back_pressured_ = status == SubmitStatus::kBackPressure ||

@@ -22,6 +22,9 @@ struct OrderContext {
   SessionPool sessions;
   // A session has closed that the replicas had rejected.
   bool has_rejected_session = false;
+  // The end of a pause of the process, until the monitor has asked for the disconnections since.
+  // Orders wait meanwhile, because `gateway-user` does not wait for a silent gateway.
+  std::optional<MonotonicTime> pause_end_time;
 };
 
 // The order stage's part of a connection: its session in the log, and the orders that wait for it.

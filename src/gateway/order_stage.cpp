@@ -10,6 +10,8 @@ namespace {
 
 // How often a session tries again while it waits for what no event announces, such as a rate limit.
 constexpr Duration kRetryInterval = std::chrono::milliseconds(1);
+// Well below the silence after which the replicas report a gateway as unreachable.
+constexpr Duration kMaxPassInterval = std::chrono::seconds(1);
 
 // After a recovery the replicas reject every session of this process. Its exit lets a supervisor
 // start one with the new cluster.toml.
@@ -55,6 +57,8 @@ OrderStage::OrderStage(const GatewayOptions& options, const SessionNames& sessio
 
 void OrderStage::run_pass() {
   context_.client.wait(waiting_entries_.empty() ? kTimerInterval : kRetryInterval);
+  const MonotonicTime now = MonotonicTime::clock::now();
+  if (now - std::exchange(pass_time_, now) > kMaxPassInterval) context_.pause_end_time = now;
   report_samples();
   context_.sessions.release_ended_sessions();
   step_waiting_sessions();
@@ -63,7 +67,7 @@ void OrderStage::run_pass() {
   queues_->acceptor_to_orders.run_tasks();
   queues_->monitor_to_orders.run_tasks();
   for (TaskQueue<OrderStage>& queue : queues_->groups_to_orders) queue.run_tasks();
-  if (const MonotonicTime now = MonotonicTime::clock::now(); now >= timer_time_) handle_timers(now);
+  if (now >= timer_time_) handle_timers(now);
   for (WorkerQueues& worker : queues_->workers) {
     worker.from_orders.flush_tasks();
     worker.orders_to_output.flush_tasks();
@@ -166,6 +170,10 @@ void OrderStage::disconnect_user(const std::string& username, protocol::LogIndex
     update_session(position->second,
                    [this](OrderSession& session) { check_disconnection(session); });
   }
+}
+
+void OrderStage::confirm_users(MonotonicTime query_time) {
+  if (context_.pause_end_time <= query_time) context_.pause_end_time.reset();
 }
 
 void OrderStage::check_disconnection(OrderSession& session) const {

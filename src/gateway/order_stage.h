@@ -32,6 +32,8 @@ class OrderStage {
   void abort_input(ConnectionId id, const Disconnection& disconnection, std::size_t unread_bytes);
   // Closes the user's connections, present or later, whose lookup preceded `index`.
   void disconnect_user(const std::string& username, protocol::LogIndex index);
+  // The stage has been given every disconnection that a query at `query_time` has found.
+  void confirm_users(MonotonicTime query_time);
   // Closes every present and later connection.
   void shut_down();
 
@@ -74,6 +76,7 @@ class OrderStage {
   // Those that have submitted an order in the current pass.
   std::vector<Entry*> served_entries_;
   MonotonicTime timer_time_{};
+  MonotonicTime pass_time_ = MonotonicTime::clock::now();
   // Of cluster.toml, when its generation was last checked.
   std::filesystem::file_time_type config_write_time_;
   bool is_shutting_down_ = false;

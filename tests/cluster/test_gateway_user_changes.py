@@ -6,7 +6,8 @@ from harness.audit import assert_failure
 from harness.cluster import Cluster
 from harness.engines import start_engines
 from harness.gateway import Gateway
-from harness.gateway_steps import add_user, count_entries, create_gateway, enter_order, log_in
+from harness.gateway_steps import (add_user, count_entries, create_gateway, enter_order, log_in,
+                                   wait_for_packet)
 from harness.ouch import format_enter_order
 from harness.waiting import wait_until
 
@@ -32,6 +33,20 @@ def test_connection_of_a_changed_user_has_ended_when_the_command_returns(
         connection.send_orders(format_enter_order(1))
         assert connection.read_disconnection() == ("", "an operator has disconnected the user")
     assert count_entries(cluster, "order") == 0
+
+
+def test_paused_gateway_submits_no_order_of_a_user_that_was_removed_meanwhile(
+        cluster: Cluster, gateway: Gateway) -> None:
+    removed, other = (log_in(gateway, add_user(cluster, name, firm))
+                      for firm, name in enumerate(("ACME", "BOLT")))
+    gateway.process.pause()
+    cluster.read_output("gateway-user", "ACME", "--remove", "--timeout", 60)
+    removed.send_orders(format_enter_order(1))
+    gateway.process.resume()
+    enter_order(other, 1)
+    wait_for_packet(removed, b"+", b"an operator has disconnected the user")
+    wait_until(lambda: count_entries(cluster, "session_close") == 1, "its session has closed")
+    assert count_entries(cluster, "order") == 1
 
 
 def test_connection_is_kept_only_with_its_account(cluster: Cluster, gateway: Gateway) -> None:
