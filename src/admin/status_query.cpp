@@ -1,5 +1,7 @@
 #include "admin/status_query.h"
 
+#include <future>
+
 #include "config/key_file.h"
 #include "config/link_setup.h"
 #include "config/membership.h"
@@ -16,6 +18,10 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kRetryInterval = std::chrono::milliseconds(10);
+// A healthy cluster has answered by then.
+constexpr Duration kFetchDelay = std::chrono::milliseconds(100);
+// The spares are dialed only after the replicas have been silent for 1 s.
+constexpr Duration kExtraFetchTime = std::chrono::milliseconds(500);
 
 struct QueryOptions {
   Duration timeout;
@@ -141,30 +147,65 @@ NodeStatuses query_known_nodes(const config::ClusterConfig& config, const QueryO
   return collect_results(queries);
 }
 
-// Whether a node reports a change that `config` lacks, or spares may have replaced all replicas.
-bool may_lack_changes(const config::ClusterConfig& config, const NodeStatuses& statuses) {
+// Whether a node reports a change that `config` lacks.
+bool lacks_changes(const config::ClusterConfig& config, const NodeStatuses& statuses) {
   const auto has_later_change = [&](const Json& node) {
     const Json settings = get_field(node, "settings");
     const Json text = settings.is_object() ? get_field(settings, "membership_changes") : Json();
     return text.is_string() && std::strtoull(text.get<std::string>().c_str(), nullptr, 10) >
                                    config.membership_changes.size();
   };
-  const auto is_reachable = [](const Json& node) { return get_field(node, "reachable") == true; };
-  const Json& replicas = statuses.replicas;
-  return std::any_of(replicas.begin(), replicas.end(), has_later_change) ||
-         (!config.spares.empty() && std::none_of(replicas.begin(), replicas.end(), is_reachable));
+  return std::any_of(statuses.replicas.begin(), statuses.replicas.end(), has_later_change);
 }
+
+// Asks for later changes during a slow status query, because spares may have replaced all replicas.
+class ConcurrentFetch {
+ public:
+  ConcurrentFetch(const config::ClusterConfig& config, const link::PeerIdentity& identity)
+      : config_(config), result_(std::async(std::launch::async, [this, identity] {
+          cancellation_future_.wait_for(kFetchDelay);
+          return !is_cancelled_ &&
+                 config::fetch_changes(config_, identity,
+                                       config::load_secret_key(config_, identity), is_cancelled_);
+        })) {}
+  ~ConcurrentFetch() {
+    is_cancelled_ = true;
+    cancellation_.set_value();
+  }
+
+  // Returns whether `config` has gained a change.
+  bool finish_fetch(config::ClusterConfig& config, MonotonicTime deadline) {
+    result_.wait_until(deadline);
+    is_cancelled_ = true;
+    if (!result_.get()) return false;
+    config = config_;
+    return true;
+  }
+
+ private:
+  config::ClusterConfig config_;
+  std::atomic<bool> is_cancelled_ = false;
+  std::promise<void> cancellation_;
+  std::future<void> cancellation_future_ = cancellation_.get_future();
+  // The last member, so that the thread ends before the others are destroyed.
+  std::future<bool> result_;
+};
 
 // `config` gets the changes of the membership that the result refers to.
 NodeStatuses query_current_nodes(config::ClusterConfig& config, const QueryOptions& options) {
+  const MonotonicTime fetch_deadline = Clock::now() + options.timeout + kExtraFetchTime;
   config::apply_stored_changes(config, config.directory);
-  NodeStatuses statuses = query_known_nodes(config, options);
   const link::PeerIdentity identity{link::Role::kOperator, options.operator_id};
-  if (may_lack_changes(config, statuses) &&
-      config::fetch_changes(config, identity, config::load_secret_key(config, identity))) {
-    return query_known_nodes(config, options);
-  }
-  return statuses;
+  std::optional<ConcurrentFetch> fetch;
+  if (!config.spares.empty()) fetch.emplace(config, identity);
+  NodeStatuses statuses = query_known_nodes(config, options);
+  const auto is_reachable = [](const Json& node) { return get_field(node, "reachable") == true; };
+  const bool has_new_changes =
+      std::any_of(statuses.replicas.begin(), statuses.replicas.end(), is_reachable)
+          ? lacks_changes(config, statuses) &&
+                config::fetch_changes(config, identity, config::load_secret_key(config, identity))
+          : fetch && fetch->finish_fetch(config, fetch_deadline);
+  return has_new_changes ? query_known_nodes(config, options) : statuses;
 }
 
 // A spare counts as reachable if two memory nodes hear it, as for its promotion.

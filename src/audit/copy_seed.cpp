@@ -29,12 +29,27 @@ void copy_output(const config::ClusterConfig& config, const fs::path& source,
   }
 }
 
+// `config` has the promoted site's spares, so it does not say which host held the seat here. If
+// several have files, the last holder has the longest log.
+fs::path find_data_directory(const config::ClusterConfig& config, ReplicaId replica) {
+  const fs::path suffix =
+      fs::path(link::format_identity({link::Role::kReplica, get_value(replica)})) / "data";
+  std::vector<fs::path> paths{config.directory / suffix};
+  for (std::uint32_t id = 0; id < kMaxSpareCount; ++id) {
+    paths.push_back(config.directory / config::format_spare_name(id) / suffix);
+  }
+  return std::ranges::max(paths, {}, [](const fs::path& path) {
+    if (!storage::find_segment_directory(path)) return std::pair(std::uint64_t{0}, LogIndex{});
+    const storage::Archive archive(path);
+    return std::pair(archive.get_cluster().generation, archive.get_tip().next_index);
+  });
+}
+
 }  // namespace
 
 void seed_copy(const config::ClusterConfig& config, ReplicaId replica,
                const fs::path& copy_directory, storage::LogCopy& copy) {
-  const fs::path path =
-      config::get_data_directory(config, {link::Role::kReplica, get_value(replica)});
+  const fs::path path = find_data_directory(config, replica);
   storage::Archive archive(path);
   archive.check_cluster_name(config.cluster_id);
   const std::optional<std::uint64_t> void_index =
@@ -48,7 +63,7 @@ void seed_copy(const config::ClusterConfig& config, ReplicaId replica,
   const LogIndex end_index = std::min(LogIndex{*void_index}, archive.get_tip().next_index);
   const LogTip tip = copy.get_tip().value_or(archive.get_start());
   if (tip.next_index >= end_index) return;
-  copy_output(config, config::get_engine_directory(config, replica),
+  copy_output(config, path.parent_path() / "engine",
               engine::get_copied_engine_directory(copy_directory), end_index);
   if (!copy.get_tip()) copy.start_after(tip);
   archive.visit_batches(tip.next_index, [&](const DigestedBatch& batch) {

@@ -13,6 +13,8 @@ using namespace protocol;
 constexpr std::size_t kMessagesPerPass = 64;
 // Half of a subscriber's ring, with tags.
 constexpr fetch::Settings kSettings{.max_window_bytes = 1536 * kKibibyte};
+// A liar can keep its download pending, so the next replica then starts one too.
+constexpr Duration kSlowDownloadTime = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -23,7 +25,8 @@ TableDownload::TableDownload(const config::ClusterConfig& config, std::uint32_t 
       authenticator_(config.get_cluster_id(), keyring_),
       max_table_size_(
           fetch::get_max_table_size(std::uint64_t{config.get_firm_capacity()} * kSessionsPerFirm)),
-      fetcher_(create_senders(), now, kSettings) {
+      fetcher_(create_senders(), now, kSettings),
+      now_(now) {
   const link::Credentials credentials =
       config::load_credentials(config, {link::Role::kSubscriber, subscriber_id});
   for (const ReplicaId id : kReplicaIds) {
@@ -49,6 +52,7 @@ std::vector<fetch::Source> TableDownload::create_senders() {
 }
 
 bool TableDownload::poll_replicas(MonotonicTime now) {
+  now_ = now;
   bool has_input = false;
   for (std::size_t number = 0; number < sources_.size(); ++number) {
     has_input |= read_messages(number, now);
@@ -82,20 +86,29 @@ bool TableDownload::read_messages(std::size_t number, MonotonicTime now) {
 }
 
 std::optional<TableDownload::Table> TableDownload::take_table(std::uint64_t lowest_batch_number) {
-  if (download_ && download_->get_outcome() == fetch::Outcome::kPending) return std::nullopt;
-  if (const auto ended = std::exchange(download_, nullptr);
-      ended && ended->get_outcome() == fetch::Outcome::kVerified) {
-    return Table{checkpoint_, ended->take_bytes()};
+  bool is_pending = false;
+  for (Source& source : sources_) {
+    if (!source.download) continue;
+    if (source.download->get_outcome() == fetch::Outcome::kPending) {
+      is_pending = true;
+    } else if (const auto ended = std::exchange(source.download, nullptr);
+               ended->get_outcome() == fetch::Outcome::kVerified) {
+      return Table{source.checkpoint, ended->take_bytes()};
+    }
   }
-  const auto offer = std::exchange(sources_[offer_count_++ % sources_.size()].offer, std::nullopt);
+  if (is_pending && now_ < start_time_ + kSlowDownloadTime) return std::nullopt;
+  const std::size_t number = offer_count_++ % sources_.size();
+  Source& source = sources_[number];
+  const auto offer = source.download ? std::nullopt : std::exchange(source.offer, std::nullopt);
   // The certificate of the empty log is valid without signatures.
   if (offer &&
       offer->checkpoint.position.batch_number >= std::max<std::uint64_t>(lowest_batch_number, 1) &&
       authenticator_.verify_with_current_keys(*offer)) {
-    checkpoint_ = offer->checkpoint;
-    download_ = std::make_shared<fetch::DigestDownload>(fetch::make_table_name(checkpoint_),
-                                                        max_table_size_);
-    fetcher_.add_download(download_);
+    source.checkpoint = offer->checkpoint;
+    source.download = std::make_shared<fetch::DigestDownload>(
+        fetch::make_table_name(source.checkpoint), max_table_size_);
+    fetcher_.add_download(source.download, fetch::make_source_set(number));
+    start_time_ = now_;
   }
   return std::nullopt;
 }

@@ -29,6 +29,9 @@ class TableDownload {
     client::ReplicaChannel channel;
     // Unverified.
     std::optional<protocol::CheckpointCertificate> offer;
+    // Of an earlier offer, and only from this replica.
+    protocol::Checkpoint checkpoint;
+    std::shared_ptr<fetch::DigestDownload> download;
   };
 
   std::vector<fetch::Source> create_senders();
@@ -41,8 +44,9 @@ class TableDownload {
   fetch::Fetcher fetcher_;
   // The offers take turns, because a liar may make one that nobody serves.
   std::size_t offer_count_ = 0;
-  protocol::Checkpoint checkpoint_;
-  std::shared_ptr<fetch::DigestDownload> download_;
+  MonotonicTime now_;
+  // Of the latest download.
+  MonotonicTime start_time_{};
   ring::ReadBuffer read_buffer_{link::kMaxRecordBytes};
 };
 

@@ -1,6 +1,7 @@
 #include "engine/context.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include "config/config_file.h"
 #include "config/key_file.h"
@@ -20,12 +21,31 @@ config::ClusterConfig load_checked_config(const EngineOptions& options) {
   return config;
 }
 
+// Whether the directory has a key of this seat that a replacement has retired, and not the new one.
+bool is_host_replaced(const config::ClusterConfig& config, const link::PeerIdentity& engine) {
+  const link::PeerIdentity replica{link::Role::kReplica, engine.id};
+  std::vector<crypto::PublicKey> keys;
+  for (const link::PeerIdentity& identity : {engine, replica}) {
+    const std::filesystem::path path = config::get_key_path(config, identity);
+    const auto key =
+        ::access(path.c_str(), R_OK) == 0 ? config::try_read_key_file(path) : std::nullopt;
+    if (key) keys.push_back(key->get_public_key());
+  }
+  const auto retires_key = [&](const protocol::CertifiedChange& certified) {
+    return certified.change.kind == protocol::ChangeKind::kBeginReplica &&
+           std::ranges::find_first_of(keys, certified.change.retired_keys) != keys.end();
+  };
+  return std::ranges::count(keys, config.find_public_key(replica)) == 0 &&
+         std::ranges::any_of(config.membership_changes, retires_key);
+}
+
 // A rotation replaces cluster.toml and the key file one after the other. An InputError would tell a
 // supervisor not to restart the engine.
 crypto::SecretKey load_engine_key(const config::ClusterConfig& config,
                                   const link::PeerIdentity& engine) try {
   return config::load_secret_key(config, engine);
 } catch (const InputError& error) {
+  if (is_host_replaced(config, engine)) throw InputError(config::describe_retirement(engine));
   throw std::runtime_error(error.what());
 }
 

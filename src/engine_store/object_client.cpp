@@ -14,6 +14,7 @@ using namespace protocol;
 
 constexpr std::size_t kMessagesPerPass = 64;
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
+constexpr Duration kSingleSourceTimeout = std::chrono::seconds(10);
 constexpr Duration kCancelTimeout = std::chrono::seconds(5);
 // Half of the ring, with tags.
 constexpr fetch::Settings kSettings{.max_window_bytes = 1536 * kKibibyte};
@@ -134,6 +135,7 @@ std::optional<ByteVector> ObjectClient::poll_object(const fetch::ObjectName& nam
   object.poll_time = now_;
   if (!object.download && now_ >= object.retry_time && has_reachable_source()) {
     object.download = start_download(name, size);
+    object.start_time = now_;
     object.has_all_sources = are_all_reachable();
   }
   if (!object.download || object.download->get_outcome() == fetch::Outcome::kPending) return {};
@@ -157,7 +159,14 @@ std::optional<ByteVector> ObjectClient::poll_object(const fetch::ObjectName& nam
 
 bool ObjectClient::has_failed(const crypto::Digest& digest) const {
   const auto object = objects_.find(digest);
-  return object != objects_.end() && object->second.has_failed && now_ < object->second.retry_time;
+  if (object == objects_.end()) return false;
+  // A correct source has then deleted the object, and the third may be a liar that never finishes.
+  const auto& download = object->second.download;
+  if (download && now_ >= object->second.start_time + kSingleSourceTimeout &&
+      std::popcount(download->get_status().declining_sources) >= 2) {
+    return true;
+  }
+  return object->second.has_failed && now_ < object->second.retry_time;
 }
 
 bool ObjectClient::is_absent(const crypto::Digest& digest) const {

@@ -43,14 +43,16 @@ class ObjectClient {
   // Repeats the download, with delays, for as long as it is called. Returns verified bytes.
   [[nodiscard]] std::optional<ByteVector> poll_object(const fetch::ObjectName& name,
                                                       std::uint64_t size);
-  // These describe the latest attempt of poll_object(). The first is true for a second, and the
-  // second requires that all sources were reachable.
+  // These describe the latest attempt of poll_object(). The first is true for a second, or while a
+  // slow attempt goes on that two sources have declined. The second requires that all sources were
+  // reachable.
   [[nodiscard]] bool has_failed(const crypto::Digest& digest) const;
   [[nodiscard]] bool is_absent(const crypto::Digest& digest) const;
 
  private:
   struct Object {
     std::shared_ptr<fetch::DigestDownload> download;
+    MonotonicTime start_time{};
     MonotonicTime poll_time{};
     MonotonicTime retry_time{};
     bool has_all_sources = false;

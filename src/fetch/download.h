@@ -30,6 +30,8 @@ struct DownloadStatus {
   SourceSet contributors = 0;
   // The sources that have answered "not here" for the next byte.
   SourceSet lacking_sources = 0;
+  // The same for any byte of this attempt.
+  SourceSet declining_sources = 0;
   // The sources of all attempts whose bytes were wrong. At least one of each attempt's is faulty.
   SourceSet suspects = 0;
   // With kLocalError.

@@ -144,6 +144,7 @@ void Fetcher::accept_response(Transfer& transfer, Download& download, const Read
   if (!is_whole) {
     // A source that reads sequentially may only have lost its position, so a new stream asks again.
     if (!stream.has_delivered) download.status_.lacking_sources |= make_source_set(source);
+    download.status_.declining_sources |= download.status_.lacking_sources;
     if (transfer.declined_sources == 0) transfer.declined_time = now_;
     if (!sources_[source].is_local()) {
       transfer.declined_sources |= make_source_set(source);
@@ -243,7 +244,7 @@ void Fetcher::start_attempt(Transfer& transfer, Download& download) {
     return;
   }
   if (status.contributors != 0) download.discard_bytes();
-  status.contributors = status.lacking_sources = 0;
+  status.contributors = status.lacking_sources = status.declining_sources = 0;
   transfer.attempt_time = transfer.progress_time = now_;
   start_stream(transfer, download);
 }

@@ -24,6 +24,8 @@ void check_generation(const Client& client) try {
       *recovery);
 } catch (const InputError& error) {
   spdlog::warn("{}", error.what());
+} catch (const std::system_error& error) {
+  spdlog::warn("{}", error.what());
 }
 
 template <class Key>

@@ -140,13 +140,25 @@ link::PassResult Agent::run_pass() {
   return {now, query_count + (is_tick || certified ? 1 : 0), next_tick_time_};
 }
 
+// A hung disk must not silence this thread, or a spare would take the seat. A change that a crash
+// loses meanwhile is fetched again, as after a failed write.
 void Agent::store_change(const CertifiedChange& certified) {
   if (certified.change.number <= config_->membership_changes.size()) return;
-  if (!config::store_change(*config_, certified)) {
+  std::erase_if(writes_, [](const std::future<void>& write) {
+    return write.wait_for(Duration{}) == std::future_status::ready;
+  });
+  // The configuration may still lack it because its volume hangs.
+  if (!writes_.empty() && certified.change.number == written_number_) return;
+  written_number_ = certified.change.number;
+  writes_.push_back(std::async(std::launch::async, [config = config_, certified] {
+    if (config::store_change(*config, certified)) return;
     spdlog::warn("cannot write change {} to {}/membership; the next start fetches it again",
-                 certified.change.number, config_->directory.string());
+                 certified.change.number, config->directory.string());
+  }));
+  if (writes_.back().wait_for(kQueryInterval) != std::future_status::ready) {
+    config::hold_change(*config_, certified);
   }
-  follow_config(live_config_->reload_without_timeout());
+  follow_config(live_config_->reload_config());
 }
 
 void Agent::follow_config(std::shared_ptr<const config::ClusterConfig> config) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <mutex>
 #include <set>
 #include <thread>
@@ -71,6 +72,9 @@ class Agent {
   SilenceTracker silence_{key_};
   ring::ReadBuffer read_buffer_{config::kMembershipRings.to_acceptor_bytes};
   ByteVector send_buffer_;
+  // Of the changes, up to the one with `written_number_`.
+  std::vector<std::future<void>> writes_;
+  std::uint64_t written_number_ = 0;
   MonotonicTime tick_time_ = MonotonicTime::min();
   MonotonicTime next_tick_time_ = MonotonicTime::min();
 

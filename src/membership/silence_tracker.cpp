@@ -21,6 +21,7 @@ bool SilenceTracker::has_contact(const crypto::PublicKey& key, MonotonicTime now
 
 protocol::Reachability SilenceTracker::update_reachability(const config::ClusterConfig& config,
                                                            MonotonicTime now) {
+  const bool is_first_update = !update_time_;
   const Duration elapsed =
       std::min(now - std::exchange(update_time_, now).value_or(now), kContactTimeout / 2);
   const auto has_quorum = [&](Role role) {
@@ -32,12 +33,15 @@ protocol::Reachability SilenceTracker::update_reachability(const config::Cluster
   protocol::Reachability reachability;
   for (const auto& [role, id] : config::list_nodes()) {
     const crypto::PublicKey& key = config.get_public_keys(role)[id];
-    Duration& silence = peers_[key].silence;
-    if (is_counting) silence += elapsed;
-    if (is_in_maintenance) silence = {};
+    Peer& peer = peers_[key];
+    if (is_first_update) peer.may_be_starting = peer.contact_time == MonotonicTime::min();
+    if (is_counting) peer.silence += elapsed;
+    if (is_in_maintenance) peer.silence = {};
+    const Duration timeout =
+        config.settings.spare_timeout * (peer.may_be_starting ? kStartTimeoutFactor : 1);
     auto& flags = role == Role::kReplica ? reachability.is_replica_lost.values
                                          : reachability.is_memnode_lost.values;
-    flags.at(id) = silence >= config.settings.spare_timeout && !has_contact(key, now);
+    flags.at(id) = peer.silence >= timeout && !has_contact(key, now);
   }
   for (std::size_t id = 0; id < config.spares.size(); ++id) {
     if (has_contact(config.spares[id].key, now)) reachability.reached_spares |= 1ULL << id;

@@ -14,6 +14,9 @@ class SilenceTracker {
  public:
   // A message counts for this long.
   static constexpr Duration kContactTimeout = std::chrono::seconds(1);
+  // The hosts of a cluster start at different times. A holder that the node has not heard since its
+  // own start gets this multiple of the timeout.
+  static constexpr int kStartTimeoutFactor = 6;
 
   explicit SilenceTracker(const crypto::PublicKey& own_key) : own_key_(own_key) {}
 
@@ -27,6 +30,7 @@ class SilenceTracker {
   struct Peer {
     MonotonicTime contact_time = MonotonicTime::min();
     Duration silence{};
+    bool may_be_starting = false;
   };
 
   [[nodiscard]] bool has_contact(const crypto::PublicKey& key, MonotonicTime now) const;

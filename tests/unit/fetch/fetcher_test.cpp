@@ -62,6 +62,20 @@ TEST(Fetcher, SucceedsWithARoundTripAboveTheMeasurementInterval) {
   expect_object(*download, object);
 }
 
+TEST(Fetcher, ReportsThePeersThatLackASlowObject) {
+  for (std::size_t slow_peer = 0; slow_peer < 3; ++slow_peer) {
+    FetchNetwork network(3);
+    network.peers[slow_peer].bytes_per_second = 4000;
+    const auto download = network.add_object(make_object(1'000'000));
+    for (std::size_t peer = 0; peer < 3; ++peer) {
+      if (peer != slow_peer) network.peers[peer].store.objects.clear();
+    }
+    network.run_until_idle(10s, 1ms);
+    EXPECT_EQ(download->get_outcome(), Outcome::kPending);
+    EXPECT_EQ(download->get_status().declining_sources, 0b111 & ~make_source_set(slow_peer));
+  }
+}
+
 TEST(Fetcher, PipelinesSmallObjects) {
   FetchNetwork network(1);
   network.peers[0].one_way_delay = 10ms;

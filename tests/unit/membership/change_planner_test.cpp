@@ -181,13 +181,20 @@ class SilenceTrackerTest : public MembershipFixture {
 };
 
 TEST_F(SilenceTrackerTest, NodeIsLostAfterTheTimeoutUntilItIsHeard) {
+  run_for(200ms, {0, 1, 2});
   EXPECT_FALSE(run_for(9s, {0, 2}));
   EXPECT_TRUE(run_for(2s, {0, 2}));
   EXPECT_FALSE(run_for(200ms, {0, 1, 2}));
   EXPECT_FALSE(run_for(9s, {0, 2}));
 }
 
+TEST_F(SilenceTrackerTest, NodeThatStartsLateGetsALongerTimeout) {
+  EXPECT_FALSE(run_for(59s, {0, 2}));
+  EXPECT_TRUE(run_for(2s, {0, 2}));
+}
+
 TEST_F(SilenceTrackerTest, OwnIsolationDoesNotCount) {
+  run_for(200ms, {0, 1, 2});
   run_for(1min, {0});
   EXPECT_FALSE(run_for(5s, {0, 2}));
 }
