@@ -18,6 +18,8 @@ using protocol::ReplicaId;
 // The probe backoff is forgotten after this long without a probe. Until then, two processes that
 // keep taking the slot from each other do so ever less often, and one completes its open.
 constexpr Duration kProbeBackoffLifetime = 4 * ResendPolicy::kMaxTimeout;
+// Two replicas disagree on whether a slot is in use, and the third has this long to decide.
+constexpr Duration kMinDisagreementTimeout = std::chrono::seconds(1);
 
 template <class Message>
 void send_message(SessionEnvironment& environment, ReplicaId replica, const Message& message) {
@@ -230,7 +232,7 @@ void Session::send_open(std::uint64_t generation) {
   start_generation(generation);
 }
 
-// Until two replicas agree, each further report repeats the call.
+// Until it decides, each further report repeats the call.
 void Session::send_open_if_slot_is_free(std::uint64_t generation) {
   protocol::PerReplica<bool> is_in_use;
   protocol::PerReplica<bool> is_free;
@@ -239,16 +241,18 @@ void Session::send_open_if_slot_is_free(std::uint64_t generation) {
     is_in_use[replica] = is_current && is_slot_open_[replica];
     is_free[replica] = is_current && !is_slot_open_[replica];
   }
-  if (get_quorum_value(is_in_use)) {
-    // An open that has lost against another one needs no timeout, because that client is alive.
-    if (is_probing() && (!first_use_report_time_ ||
-                         last_use_report_time_ < *first_use_report_time_ + slot_timeout_)) {
+  if (get_quorum_value(is_free)) return start_generation(generation);
+  // An open that has lost against another one needs no timeout, because that client is alive.
+  Duration timeout = is_probing() ? slot_timeout_ : Duration{};
+  if (!get_quorum_value(is_in_use)) {
+    if (std::ranges::count(is_in_use.values, true) + std::ranges::count(is_free.values, true) < 2) {
       return;
     }
-    if (opened_generation_ == 0) environment_->report_slot_in_use();
-    return end_session(Phase::kSuperseded);
+    timeout = std::max(timeout, kMinDisagreementTimeout);
   }
-  if (get_quorum_value(is_free)) start_generation(generation);
+  if (!first_use_report_time_ || last_use_report_time_ < *first_use_report_time_ + timeout) return;
+  if (opened_generation_ == 0) environment_->report_slot_in_use();
+  end_session(Phase::kSuperseded);
 }
 
 void Session::start_generation(std::uint64_t generation) {

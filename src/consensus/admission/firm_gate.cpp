@@ -171,15 +171,9 @@ bool FirmGate::admit_forwarding(const SignedOrders& resend) {
                                  get_burst(rate));
 }
 
-std::uint64_t FirmGate::get_order_interval_ns(SessionSlot slot) const {
-  const Restriction* restriction = find_limit(get_firm(slot));
+std::uint64_t FirmGate::get_order_interval_ns(FirmId firm, std::uint32_t session_count) const {
+  const Restriction* restriction = find_limit(firm);
   if (restriction == nullptr) return 0;
-  std::uint64_t session_count = 0;
-  for (std::uint32_t number = 0; number < kSessionsPerFirm; ++number) {
-    const SessionSlot other = make_session_slot(get_firm(slot), number);
-    const SessionCursor& cursor = context_.table.get_cursor(other);
-    if (other == slot || (cursor.is_open && !cursor.is_disconnected)) ++session_count;
-  }
   return get_cost(session_count, restriction->record.rate_limit).count() + 1;
 }
 

@@ -41,8 +41,8 @@ class FirmGate {
   [[nodiscard]] bool admit_forwarding(const SignedOrders& resend);
 
   [[nodiscard]] bool has_rate_limit(FirmId firm) const { return find_limit(firm) != nullptr; }
-  // SessionState::order_interval_ns. The firm's connected sessions share its limit evenly.
-  [[nodiscard]] std::uint64_t get_order_interval_ns(SessionSlot slot) const;
+  // SessionState::order_interval_ns. `session_count` sessions share the limit evenly.
+  [[nodiscard]] std::uint64_t get_order_interval_ns(FirmId firm, std::uint32_t session_count) const;
 
  private:
   enum class Bucket : std::uint8_t { kOwn, kForwarding, kPeer };

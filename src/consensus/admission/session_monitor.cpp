@@ -12,6 +12,12 @@ constexpr Duration kRecheckInterval = std::chrono::milliseconds(500);
 constexpr Duration kReconnectTimeout = std::chrono::milliseconds(250);
 // The client first has to learn from failed handshakes that it needs another firm's key.
 constexpr Duration kVoidKeyReconnectTimeout = std::chrono::seconds(1);
+// A client closes the link of a frozen replica, which notices that soon after the pause.
+constexpr Duration kMinLinkClosingPause = std::chrono::milliseconds(500);
+constexpr Duration kPauseMemory = std::chrono::seconds(2);
+// After a start, clients redial within 100 ms, and then attach their sessions one at a time.
+constexpr Duration kReturnTimeout = std::chrono::milliseconds(750);
+constexpr Duration kMaxReturnPeriod = std::chrono::seconds(5);
 
 Order make_disconnect(SessionSlot slot, const SessionCursor& cursor) {
   return {make_session_id(slot, cursor.generation), make_event_sequence(cursor.next_sequence),
@@ -35,28 +41,71 @@ void SessionMonitor::apply_registry() {
   }
 }
 
-void SessionMonitor::note_heartbeat(SessionSlot slot) {
+bool SessionMonitor::note_heartbeat(SessionSlot slot) {
+  const SessionCursor& cursor = context_.table.get_cursor(slot);
+  const bool resumes_sharing = cursor.is_open && !shares_rate_limit(slot);
+  if (awaits_client(slot)) return_time_ = context_.get_time();
   Activity& activity = activity_[slot];
   if (std::exchange(activity.silent_scan_count, 0) > kScansPerTimeout) {
-    admission_.withdraw_derived_entry(make_disconnect(slot, context_.table.get_cursor(slot)));
+    admission_.withdraw_derived_entry(make_disconnect(slot, cursor));
   }
-  activity.has_client = true;
+  activity.has_client = activity.was_heard = true;
   activity.reconnect_deadline = MonotonicTime::max();
+  return resumes_sharing;
+}
+
+bool SessionMonitor::awaits_client(SessionSlot slot) const {
+  const MonotonicTime now = context_.get_time();
+  const MonotonicTime start_time = std::min(start_time_, now);
+  const Activity& activity = activity_[slot];
+  if (!context_.table.get_cursor(slot).is_open) return false;
+  if (activity.was_heard) {
+    return activity.is_loss_excused && activity.reconnect_deadline != MonotonicTime::max();
+  }
+  return now < std::min(std::max(start_time, return_time_) + kReturnTimeout,
+                        start_time + kMaxReturnPeriod);
+}
+
+void SessionMonitor::detect_own_pause() {
+  const Duration offset = context_.clock.get_real_time() - context_.get_time();
+  if (offset - std::exchange(clock_offset_, offset).value_or(offset) >= kMinLinkClosingPause) {
+    pause_end_time_ = context_.get_time();
+  }
+}
+
+// A session continues after its disconnect entry.
+bool SessionMonitor::shares_rate_limit(SessionSlot slot) const {
+  const SessionCursor& cursor = context_.table.get_cursor(slot);
+  return cursor.is_open && (!cursor.is_disconnected || (has_client(slot) && !is_abandoned(slot)));
+}
+
+std::uint32_t SessionMonitor::count_sharing_sessions(SessionSlot slot) const {
+  std::uint32_t session_count = 0;
+  for (std::uint32_t number = 0; number < kSessionsPerFirm; ++number) {
+    const SessionSlot other = make_session_slot(get_firm(slot), number);
+    session_count += other == slot || shares_rate_limit(other);
+  }
+  return session_count;
 }
 
 // A client whose open has lost detaches, which leaves the winner's slot without a link for a while.
 bool SessionMonitor::is_abandoned(SessionSlot slot) const {
   return activity_[slot].silent_scan_count > kScansPerTimeout ||
-         (!context_.environment.has_link(slot) && !has_client(slot));
+         (!context_.environment.has_link(slot) && !has_client(slot) && !awaits_client(slot));
 }
 
 void SessionMonitor::note_link_loss(std::span<const SessionSlot> slots, bool is_key_void) {
+  detect_own_pause();
+  const bool follows_pause = context_.get_time() < pause_end_time_ + kPauseMemory;
   std::vector<SessionId> sessions;
   for (const SessionSlot slot : slots) {
     if (!context_.has_slot(slot) || !std::exchange(activity_[slot].has_client, false)) continue;
+    activity_[slot].is_loss_excused = is_key_void || follows_pause;
     sessions.push_back(make_session_id(slot, context_.table.get_cursor(slot).generation));
   }
-  const Duration timeout = is_key_void ? kVoidKeyReconnectTimeout : kReconnectTimeout;
+  Duration timeout = is_key_void ? kVoidKeyReconnectTimeout : kReconnectTimeout;
+  // All clients then redial at once, which takes far longer than one handshake.
+  if (follows_pause) timeout = std::max(timeout, context_.settings.disconnect_timeout);
   set_reconnect_deadline(std::move(sessions), context_.get_time() + timeout);
 }
 
@@ -81,7 +130,7 @@ void SessionMonitor::handle_echo(const Echo& echo) {
 
 void SessionMonitor::set_reconnect_deadline(std::vector<SessionId> sessions,
                                             MonotonicTime deadline) {
-  if (sessions.empty() || context_.settings.disconnect_timeout == Duration{}) return;
+  if (sessions.empty()) return;
   for (const SessionId session : sessions)
     activity_[get_slot(session)].reconnect_deadline = deadline;
   link_losses_.emplace(deadline, std::move(sessions));
@@ -117,7 +166,8 @@ void SessionMonitor::check_link_losses() {
     for (const SessionId session : sessions) {
       // From here the session is silent like any other: its next entry or heartbeat ends that.
       const SessionCursor& cursor = context_.table.get_cursor(get_slot(session));
-      activity_[get_slot(session)] = {cursor.generation, cursor.next_sequence, kScansPerTimeout};
+      activity_[get_slot(session)] = {cursor.generation, cursor.next_sequence, kScansPerTimeout,
+                                      /*was_heard=*/true};
       check_silence(get_slot(session));
     }
   }
@@ -125,6 +175,7 @@ void SessionMonitor::check_link_losses() {
 
 void SessionMonitor::advance_scans() {
   start_time_ = std::min(start_time_, context_.get_time());
+  detect_own_pause();
   check_link_losses();
   const Duration timeout = context_.settings.disconnect_timeout;
   if (unscanned_count_ == 0 && timeout != Duration{} &&
@@ -156,13 +207,14 @@ void SessionMonitor::continue_silence_scan() {
 
 void SessionMonitor::check_silence(SessionSlot slot) {
   const SessionCursor& cursor = context_.table.get_cursor(slot);
-  if (!cursor.is_open || cursor.is_disconnected) return;
+  if (!cursor.is_open) return;
   Activity& activity = activity_[slot];
   if (activity.generation != cursor.generation || activity.next_sequence != cursor.next_sequence) {
     activity.generation = cursor.generation;
     activity.next_sequence = cursor.next_sequence;
     activity.silent_scan_count = 0;
-  } else if (++activity.silent_scan_count > kScansPerTimeout) {
+  } else if (++activity.silent_scan_count > kScansPerTimeout && !cursor.is_disconnected &&
+             context_.settings.disconnect_timeout != Duration{}) {
     admission_.add_derived_entry(make_disconnect(slot, cursor));
   }
 }

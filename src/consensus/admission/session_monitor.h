@@ -19,7 +19,8 @@ class SessionMonitor {
   SessionMonitor(LaneContext& context, Admission& admission)
       : context_(context), admission_(admission), activity_(context.table.get_firm_count()) {}
 
-  void note_heartbeat(SessionSlot slot);
+  // Returns whether the session shares its firm's rate limit again.
+  bool note_heartbeat(SessionSlot slot);
   // See Lane::handle_link_loss().
   void note_link_loss(std::span<const SessionSlot> slots, bool is_key_void);
   // Derives each disconnect in a peer's `echo` whose session has no link to this replica, which
@@ -29,6 +30,8 @@ class SessionMonitor {
   [[nodiscard]] bool has_client(SessionSlot slot) const { return activity_[slot].has_client; }
   // See SessionState::is_abandoned.
   [[nodiscard]] bool is_abandoned(SessionSlot slot) const;
+  // The sessions that share the rate limit of the slot's firm, including its own.
+  [[nodiscard]] std::uint32_t count_sharing_sessions(SessionSlot slot) const;
   // Call whenever the committed registry has changed.
   void apply_registry();
   // Whether a session whose day has closed is still open.
@@ -41,11 +44,20 @@ class SessionMonitor {
     std::uint64_t generation = 0;
     std::uint64_t next_sequence = 0;
     std::uint32_t silent_scan_count = 0;
+    // Since this replica's start.
+    bool was_heard = false;
     bool has_client = false;
+    // A void key or a pause of this replica closed the latest link.
+    bool is_loss_excused = false;
     // When the loss of the client's link counts as silence, unless a heartbeat comes first.
     MonotonicTime reconnect_deadline = MonotonicTime::max();
   };
 
+  // Whether the session is open, and its client may still be reconnecting: after this replica's
+  // start, or after the replica itself has caused the loss of the link.
+  [[nodiscard]] bool awaits_client(SessionSlot slot) const;
+  void detect_own_pause();
+  [[nodiscard]] bool shares_rate_limit(SessionSlot slot) const;
   void set_reconnect_deadline(std::vector<SessionId> sessions, MonotonicTime deadline);
   // The deadline that the session's state implies for the other sessions of its closed link.
   [[nodiscard]] MonotonicTime get_extended_deadline(SessionId session) const;
@@ -65,6 +77,11 @@ class SessionMonitor {
   std::multimap<MonotonicTime, std::vector<SessionId>> link_losses_;
   // The first call of advance_scans().
   MonotonicTime start_time_ = MonotonicTime::max();
+  // When a client last returned to a session for which awaits_client() held.
+  MonotonicTime return_time_;
+  // The real time minus the timers' time, and when a pause last raised that by much.
+  std::optional<Duration> clock_offset_;
+  MonotonicTime pause_end_time_;
   // The slots below this index remain in the current scan.
   std::size_t unscanned_count_ = 0;
   MonotonicTime last_scan_time_;

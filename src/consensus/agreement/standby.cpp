@@ -13,6 +13,9 @@ constexpr std::size_t kMaxBufferedBytes = std::size_t{2} << 20;
 constexpr std::uint64_t kMaxUnheldDivisor = 16;
 // Under load the ratio is checked this often, so that readmission does not wait for a timeout.
 constexpr std::uint64_t kHoldWindowOrders = 1024;
+// Clients are still attaching their sessions while this many return within the timeout.
+constexpr std::uint64_t kReturnGroupSize = 32;
+constexpr Duration kReturnGroupTimeout = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -70,6 +73,21 @@ void Standby::advance_log() {
     ledger_.commit_reported();
   }
   update_hold_ratio();
+  track_returning_sessions();
+}
+
+void Standby::track_returning_sessions() {
+  const std::uint64_t count = context_.sum_lane_statuses(&LaneStatus::returned_session_count);
+  if (count < returned_session_count_ + kReturnGroupSize) return;
+  returned_session_count_ = count;
+  return_time_ = context_.get_time();
+}
+
+// Thousands of quiet sessions can have under a sixteenth of the orders. In a full view, each would
+// have to sign its orders until it is attached.
+bool Standby::are_sessions_returning() const {
+  return context_.get_time() < std::min(return_time_ + kReturnGroupTimeout,
+                                        view_start_time_ + context_.settings.max_probation);
 }
 
 void Standby::update_hold_ratio() {
@@ -90,7 +108,8 @@ void Standby::update_hold_ratio() {
 }
 
 bool Standby::is_keeping_up() const {
-  return context_.phase == Phase::kNonMember && holds_orders_ && context_.store.has_headroom();
+  return context_.phase == Phase::kNonMember && holds_orders_ && !are_sessions_returning() &&
+         context_.store.has_headroom();
 }
 
 }  // namespace slotlog::consensus

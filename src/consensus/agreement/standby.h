@@ -30,6 +30,8 @@ class Standby {
   bool apply_cut(const Propose& cut);
   void drop_front();
   void update_hold_ratio();
+  void track_returning_sessions();
+  [[nodiscard]] bool are_sessions_returning() const;
 
   Context& context_;
   Ledger& ledger_;
@@ -50,6 +52,9 @@ class Standby {
   MonotonicTime view_start_time_ = context_.get_time();
   MonotonicTime last_held_time_;
   bool holds_orders_ = true;
+  // The lanes' total of returned sessions when it last had risen by a group, and that time.
+  std::uint64_t returned_session_count_ = 0;
+  MonotonicTime return_time_ = MonotonicTime::min();
 };
 
 }  // namespace slotlog::consensus

@@ -55,6 +55,10 @@ void Lane::Components::route_core_message(ByteSpan bytes) {
   const bool is_decoded =
       dispatch_message<LaneInput>(bytes, [this](const auto& input) { this->handle_input(input); });
   SLOTLOG_ASSERT(is_decoded);
+  send_changed_shares();
+}
+
+void Lane::Components::send_changed_shares() {
   for (const FirmId firm : context.firms_with_session_changes) {
     if (gate.has_rate_limit(firm)) send_firm_states(firm);
   }
@@ -184,7 +188,14 @@ void Lane::Components::add_client_resend(const SignedOrders& orders) {
 }
 
 void Lane::Components::answer_session_query(const SessionQuery& query) {
-  if (context.has_slot(query.slot) && !query.is_probe) sessions.note_heartbeat(query.slot);
+  if (!context.has_slot(query.slot)) return;
+  const FirmId firm = get_firm(query.slot);
+  const SessionCursor& cursor = context.table.get_cursor(query.slot);
+  context.status.returned_session_count +=
+      cursor.is_open && query.generation == cursor.generation && !sessions.has_client(query.slot);
+  if (!query.is_probe && sessions.note_heartbeat(query.slot)) {
+    context.firms_with_session_changes.push_back(firm);
+  }
   send_session_state(query);
 }
 
@@ -200,8 +211,10 @@ void Lane::Components::send_session_state(const SessionQuery& query, bool is_del
   context.environment.send_session_state(
       {session, cursor.next_sequence, cursor.is_open, history,
        table.get_disconnect_index(query.slot), registry.get_firm(get_firm(query.slot)).status,
-       gate.get_order_interval_ns(query.slot), query.includes_history, context.refuses_new_orders(),
-       is_delayed, query.is_probe && sessions.is_abandoned(query.slot),
+       gate.get_order_interval_ns(get_firm(query.slot),
+                                  sessions.count_sharing_sessions(query.slot)),
+       query.includes_history, context.refuses_new_orders(), is_delayed,
+       query.is_probe && sessions.is_abandoned(query.slot),
        static_cast<std::uint32_t>(registry.get_day().number)});
 }
 
@@ -236,6 +249,7 @@ void Lane::Components::run_timers() {
   if (commands.has_records()) log.request_reserve();
   const bool had_expired_session = sessions.has_expired_session();
   sessions.advance_scans();
+  send_changed_shares();
   if (had_expired_session && !sessions.has_expired_session()) gate.apply_registry(false);
   resends.advance_resends();
   admission.check_stalled_links();

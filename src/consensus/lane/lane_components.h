@@ -57,6 +57,7 @@ class Lane::Components {
   void remove_void_entries();
   void send_session_state(const SessionQuery& query, bool is_delayed = false);
   void send_firm_states(FirmId firm);
+  void send_changed_shares();
   void run_timers();
   void expire_versions();
   void send_status();

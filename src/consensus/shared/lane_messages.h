@@ -150,6 +150,8 @@ struct LaneStatus {
   std::uint64_t committed_count = 0;
   // Entries that the lane did not hold when they committed.
   std::uint64_t unheld_count = 0;
+  // Open sessions whose client has returned on a new link.
+  std::uint64_t returned_session_count = 0;
   std::uint64_t invalid_signature_count = 0;
   // TimerClock::get_paused_time().
   std::uint64_t paused_time_ns = 0;

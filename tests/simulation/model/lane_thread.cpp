@@ -121,7 +121,7 @@ void ReplicaProcess::LaneThread::handle_request(Address client, const Detach& de
 // As in a real lane, a query needs the firm's key but no attachment.
 void ReplicaProcess::LaneThread::handle_request(Address client, const SessionQuery& query) {
   if (make_address(get_firm(query.slot)) != client) return;
-  world_.events.record_heartbeat(process_.id_, query.slot);
+  if (!query.is_probe) world_.events.record_heartbeat(process_.id_, query.slot);
   is_answering_query_ = true;
   lane_.handle_session_query(query);
   is_answering_query_ = false;

@@ -61,6 +61,39 @@ TEST_P(Administration, SlowClientLearnsOfOneDisconnectAndKeepsItsSession) {
   EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
 }
 
+// The session's last entry stays a disconnect, while its client sends heartbeats and then hangs.
+TEST_P(Administration, DisconnectedSessionCountsOnlyWhileItIsHeard) {
+  start_cluster();
+  commit_command({AdminAction::kSetRateLimit, get_value(kFirm), 1000});
+  SessionState answer;
+  get_network().set_filter([&](const Envelope& sent) {
+    if (sent.destination != make_address(kFirm)) return true;
+    const ClientResponse response = decode_message<ClientResponse>(sent.bytes).value();
+    if (const auto* state = std::get_if<SessionState>(&response)) answer = *state;
+    return true;
+  });
+  const auto probe_number = [&](std::uint32_t number) {
+    send_request(SessionQuery{.slot = make_session_slot(kFirm, number), .is_probe = true},
+                 std::array{kLeader});
+    wait_until("the leader answers",
+               [&] { return get_session_number(get_slot(answer.session)) == number; });
+    return answer;
+  };
+  for (int round = 0; round < 2; ++round) {
+    get_client().pause_process();
+    cluster_->run_for(2 * kDisconnectTimeout);
+    ASSERT_EQ(count_type(EntryType::kSessionDisconnect), 1U);
+    EXPECT_EQ(probe_number(1).order_interval_ns, 1'000'001U);
+    EXPECT_TRUE(probe_number(0).is_abandoned);
+    get_client().resume_process();
+    cluster_->run_for(kDisconnectTimeout / 2);
+    get_client().pause_process();
+    cluster_->run_for(1ms);
+    EXPECT_EQ(probe_number(1).order_interval_ns, 2'000'001U);
+    EXPECT_FALSE(probe_number(0).is_abandoned);
+  }
+}
+
 TEST_P(Administration, ClientThatOneMemberHearsIsNotDisconnected) {
   start_cluster();
   const std::uint64_t view_change_count = cluster_->count_view_changes();

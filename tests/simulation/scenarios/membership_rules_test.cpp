@@ -144,6 +144,27 @@ TEST_P(MembershipRules, SlowReplicaIsNotReadmitted) {
   EXPECT_TRUE(keeps_view(500ms));
 }
 
+TEST_P(MembershipRules, ReplicaIsNotReadmittedWhileManySessionsAreAttaching) {
+  parameters_.correct_client_count = 128;
+  parameters_.inbox_capacity = 8192;
+  start_cluster();
+  get_replica(kThird).kill_process();
+  commit_orders(1);
+  for (const CorrectClient& client : cluster_->clients) {
+    get_network().block_link(client.get_address(), make_address(kThird));
+  }
+  get_replica(kThird).start_process();
+  const View view = get_status(kLeader).view;
+  for (std::size_t index = 0; index < cluster_->clients.size(); ++index) {
+    CorrectClient& client = cluster_->clients[index];
+    get_network().unblock_link(client.get_address(), make_address(kThird));
+    client.handle_replica_start(kThird);
+    if (index >= 40) cluster_->run_for(2ms);
+  }
+  EXPECT_EQ(get_status(kLeader).view, view);
+  wait_for_full_view();
+}
+
 // Until then the cluster tolerates no further fault.
 TEST_P(MembershipRules, SlowRecoveringReplicaIsReadmitted) {
   start_cluster();

@@ -679,6 +679,24 @@ TEST_F(SessionTest, OwnOpenDoesNotEndASessionThatMayNotSupersede) {
   EXPECT_EQ(session.get_status(), SessionStatus::kOpen);
 }
 
+TEST_F(SessionTest, SlotIsInUseIfTheOnlyTwoReplicasKeepDisagreeing) {
+  const Process& current = open_process();
+  filter_response_ = [](ReplicaId replica, ClientResponse& response) {
+    if (auto* state = std::get_if<SessionState>(&response)) {
+      state->is_abandoned = replica == ReplicaId{1};
+    }
+    return replica != kFaultyReplica;
+  };
+  Process& process = *processes_.emplace_back(std::make_unique<Process>(1, false));
+  process.session.forbid_superseding();
+  for (const ReplicaId replica : kReplicaIds) process.session.handle_connect(replica, now_);
+  run_for(900ms);
+  EXPECT_EQ(process.session.get_status(), SessionStatus::kOpening);
+  run_for(2s);
+  EXPECT_EQ(process.session.get_status(), SessionStatus::kSuperseded);
+  EXPECT_EQ(current.session.get_status(), SessionStatus::kOpen);
+}
+
 TEST_F(SessionTest, ReorderedReportDoesNotFreeASlotThatIsInUse) {
   Process& process = *processes_.emplace_back(std::make_unique<Process>(0, false));
   process.session.forbid_superseding(1s);

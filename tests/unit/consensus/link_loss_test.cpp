@@ -25,7 +25,8 @@ struct FullBlockStore final : BlockStore {
 
 class LinkLossTest : public testing::Test, private LaneEnvironment {
  protected:
-  LinkLossTest() {
+  // Only the first `heard_count` sessions have a client.
+  explicit LinkLossTest(std::size_t heard_count = kFirmCount) {
     for (std::uint32_t firm = 0; firm < kFirmCount; ++firm) {
       slots_.push_back(make_session_slot(FirmId{firm}, 0));
       table_.apply_digested_entry({.session = make_session_id(slots_.back(), 1)},
@@ -36,7 +37,8 @@ class LinkLossTest : public testing::Test, private LaneEnvironment {
     lane_.emplace(settings_, LaneId{}, authenticator_, store_, table_, environment);
     lane_->handle_core_message(encode_message<LaneInput>(
         CoreState{.view = view_, .phase = Phase::kActive, .timeout_ns = 10'000'000}, buffer_));
-    for (const SessionSlot slot : slots_) lane_->handle_session_query({slot});
+    for (const SessionSlot slot : std::span(slots_).first(heard_count))
+      lane_->handle_session_query({slot});
     run_for(1ms);
   }
 
@@ -46,6 +48,8 @@ class LinkLossTest : public testing::Test, private LaneEnvironment {
       lane_->finish_pass();
     }
   }
+
+  void pause_lane(Duration duration) { now_ += duration; }
 
   void receive_leader_echo(SessionSlot slot) {
     const Order entry{make_session_id(slot, 1), make_event_sequence(1),
@@ -57,6 +61,14 @@ class LinkLossTest : public testing::Test, private LaneEnvironment {
         kLeader, encode_message<PeerMessage>(Echo{view_, true, descriptors}, buffer_));
   }
 
+  // SessionState::is_abandoned of the answer, if there is one.
+  std::optional<bool> probe_slot(SessionSlot slot) {
+    is_abandoned_.reset();
+    lane_->handle_session_query({.slot = slot, .is_probe = true});
+    return is_abandoned_;
+  }
+
+  std::optional<bool> is_abandoned_;
   std::vector<SessionSlot> slots_;
   std::set<SessionSlot> echoed_slots_;
   std::set<SessionSlot> unlinked_slots_;
@@ -78,7 +90,9 @@ class LinkLossTest : public testing::Test, private LaneEnvironment {
   void send_acknowledgment(const Acknowledgment&) override {}
   void send_prepared_acknowledgment(const PreparedAcknowledgment&) override {}
   void send_committed_through(Recipient, const CommittedThrough&, LogIndex) override {}
-  void send_session_state(const SessionState&) override {}
+  void send_session_state(const SessionState& state) override {
+    is_abandoned_ = state.is_abandoned;
+  }
   bool request_orders(SessionSlot) override { return false; }
   void request_verification(VerificationId, const SignedOrders&) override {}
 
@@ -94,6 +108,42 @@ class LinkLossTest : public testing::Test, private LaneEnvironment {
  protected:
   std::optional<Lane> lane_;
 };
+
+class RestartedLaneTest : public LinkLossTest {
+ protected:
+  RestartedLaneTest() : LinkLossTest(0) { unlinked_slots_.insert(slots_.begin(), slots_.end()); }
+};
+
+TEST_F(RestartedLaneTest, SessionIsNotAbandonedWhileClientsAreReturning) {
+  for (const SessionSlot slot : std::span(slots_).first(3)) {
+    run_for(700ms);
+    EXPECT_EQ(probe_slot(slot), false);
+    lane_->handle_session_query({slot});
+  }
+  run_for(800ms);
+  EXPECT_EQ(probe_slot(slots_.back()), true);
+}
+
+TEST_F(LinkLossTest, LinkThatClosesAfterAnOwnPauseHasTheWholeDisconnectTimeout) {
+  unlinked_slots_.insert(slots_.begin(), slots_.end());
+  pause_lane(4s);
+  run_for(20ms);
+  lane_->handle_link_loss(slots_, /*is_key_void=*/false);
+  run_for(4s);
+  EXPECT_THAT(echoed_slots_, IsEmpty());
+  EXPECT_EQ(probe_slot(slots_[0]), false);
+  run_for(1100ms);
+  EXPECT_THAT(echoed_slots_, SizeIs(kFirmCount));
+}
+
+TEST_F(LinkLossTest, SessionIsNotAbandonedWhileItsClientReplacesAVoidKey) {
+  unlinked_slots_.insert(slots_.begin(), slots_.end());
+  lane_->handle_link_loss(slots_, /*is_key_void=*/true);
+  run_for(900ms);
+  EXPECT_EQ(probe_slot(slots_[0]), false);
+  run_for(200ms);
+  EXPECT_EQ(probe_slot(slots_[0]), true);
+}
 
 TEST_F(LinkLossTest, DeadClientIsDisconnectedAfter250Milliseconds) {
   lane_->handle_link_loss(slots_, /*is_key_void=*/false);
