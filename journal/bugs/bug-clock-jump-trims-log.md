@@ -10,7 +10,7 @@ entries that were seconds old.
 **Fix.** A segment that this process closed ages by the monotonic clock. An older one counts from the later of
 its file time and its last timestamp, and `RetentionClock` counts the downtime only after 15 minutes. Cost:
 expiry is up to that late after a start. A clock that is ahead at boot and stays so for longer is
-indistinguishable from a long downtime.
+indistinguishable from a long downtime, so [neither counts](../archive-coverage.md#a-clock-that-stays-ahead).
 
 **Tests.** `test_clock_that_is_ahead_trims_nothing` in `tests/cluster/test_retained_copies.py`.
 `Retention.AgeLimitRemovesOnlyOldSegments` now polls until the first removal, and asserts the same files.

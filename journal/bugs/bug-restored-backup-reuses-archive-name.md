@@ -1,8 +1,13 @@
-# Two segments got the same archive name after a recovery from backups
+# A restored backup reused the name of an archived segment
 
-- **Found by:** an independent test of the operator's tools, by a model.
-- **Symptom:** With `cp -n` as the command, `close-day` reported a day archived whose file was never stored.
-- **Cause:** The name's suffix was the file's salt, which a restored segment keeps. A repeated `close-day` closed it at
-  the same index.
-- **Fix:** The suffix also depends on the last batch's chain digest.
-- **Test:** `Archiving.RestoredSegmentWithOtherEntriesGetsAnotherName`.
+**Found by.** An independent test of storage, by a model (reproduction `restored_backup_reuses_archive_name`).
+
+**Symptom.** A write-once `archive_command` got other bytes under an existing name, and failed indefinitely.
+
+**Cause.** The suffix covered only the salt and the last digest. A backup keeps the salt, and reaches the same entry in other
+blocks.
+
+**Fix.** The suffix is a checksum of all block headers, each of which has the checksum of its block. The archiver computes it
+during its check.
+
+**Tests.** `Archiving.RestoredSegmentWithOtherBlocksGetsAnotherName`.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "admin/health.h"
+
 namespace slotlog::admin {
 namespace {
 
@@ -59,9 +61,16 @@ std::string find_archive_gap(const Json& replica, const ClosedDay& day) {
   const std::uint64_t first_index = get_number(replica, "archived_first_index");
   const std::uint64_t day_first_index =
       day.first_index ? get_value(*day.first_index) : get_number(replica, "closed_day_first_index");
-  if (first_index <= day_first_index) return {};
-  return fmt::format("replica-{} can confirm its archive only from index {} on",
-                     get_number(replica, "id"), first_index);
+  if (first_index > day_first_index) {
+    return fmt::format("replica-{} can confirm its archive only from index {} on",
+                       get_number(replica, "id"), first_index);
+  }
+  const std::uint64_t engine_first_index = get_number(replica, "archived_engine_first_index");
+  if (engine_first_index <= day_first_index) return {};
+  return fmt::format(
+      "replica-{} can confirm its engine's output and snapshots in its archive only from index {} "
+      "on",
+      get_number(replica, "id"), engine_first_index);
 }
 
 Tally count_nodes(const Json& status, const std::string& role, std::uint64_t index) {
@@ -140,6 +149,9 @@ class CloseMonitor {
   [[nodiscard]] Json make_result(const Json& status) const {
     std::vector<std::uint64_t> replica_ids;
     std::vector<std::string> problems = list_problems();
+    // They may have been retired, so the close does not wait for them.
+    const bool lacks_engines = !needs_engines_ && has_logged_engines(status.at("replicas"));
+    if (lacks_engines) problems.emplace_back("the log has engines, but no two replicas have one");
     std::size_t archive_count = 0;
     for (const std::uint64_t id : replicas_.finished_ids) {
       const Json& replica = status.at("replicas").at(id);
@@ -149,7 +161,8 @@ class CloseMonitor {
       }
       replica_ids.push_back(id);
       if (get_number(replica, "archived_index") >= index_ &&
-          (!needs_engines_ || get_number(replica, "archived_snapshot_index") >= index_)) {
+          ((!needs_engines_ && !lacks_engines) ||
+           get_number(replica, "archived_snapshot_index") >= index_)) {
         ++archive_count;
       }
     }

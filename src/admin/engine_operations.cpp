@@ -51,12 +51,13 @@ std::string find_rules_conflict(const OperatorClient& client, std::uint32_t vers
   return supporter_count < 2 ? "fewer than two engines have declared their rules versions" : "";
 }
 
-// The first index whose output the acceptance at `index` has made void; nothing while unknown.
-std::optional<std::uint64_t> decide_void_index(const Json& status, std::uint64_t index) {
+// The status field `key` about the acceptance at `index`; nothing while unknown.
+std::optional<std::uint64_t> decide_acceptance_field(const Json& status, std::uint64_t index,
+                                                     const char* key) {
   Answers<std::uint64_t> answers;
-  std::ranges::transform(status.at("replicas"), answers.begin(), [index](const Json& replica) {
+  std::ranges::transform(status.at("replicas"), answers.begin(), [&](const Json& replica) {
     return get_number(replica, "build_acceptance_index") == index
-               ? std::optional(get_number(replica, "first_void_output_index"))
+               ? std::optional(get_number(replica, key))
                : std::nullopt;
   });
   return decide_value(answers);
@@ -105,10 +106,16 @@ Json accept_engine_build(OperatorClient& client, const crypto::Digest& build_has
   }
   const std::uint64_t index =
       get_value(client.commit_command({.action = AdminAction::kAcceptBuild, .key = build_hash}));
-  const Json status = client.wait_for_status([&](const Json& polled) {
-    return decide_void_index(polled, index) ? "" : "no two replicas report the first void index";
+  std::optional<std::uint64_t> void_index;
+  std::optional<std::uint64_t> generation;
+  client.wait_for_status([&](const Json& status) {
+    void_index = decide_acceptance_field(status, index, "first_void_output_index");
+    generation = decide_acceptance_field(status, index, "output_generation");
+    return void_index && generation ? "" : "no two replicas report the first void index";
   });
-  return {{"index", index}, {"first_void_index", decide_void_index(status, index).value()}};
+  return {{"index", index},
+          {"first_void_index", void_index.value_or(0)},
+          {"output_generation", generation.value_or(0)}};
 }
 
 }  // namespace slotlog::admin

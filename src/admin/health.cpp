@@ -116,8 +116,10 @@ void check_history(const Json& status, Messages& messages) {
   }
   for (const Json& engine : status.at("engines")) {
     if (!is_engine_backfilling(engine)) continue;
-    messages.push_back(
-        fmt::format("engine-{} is fetching stored output", get_number(engine, "id")));
+    const Json reason = get_field(engine, "reason");
+    messages.push_back(fmt::format("engine-{}{}", get_number(engine, "id"),
+                                   reason.is_null() || reason == "" ? " is fetching stored output"
+                                                                    : ": " + format_value(reason)));
   }
 }
 
@@ -141,6 +143,9 @@ void check_clocks(const Json& status, Messages& messages) {
 
 // Output needs two engines that agree, and so does each snapshot.
 void check_engines(const Json& status, Messages& messages) {
+  if (status.at("engines").empty() && has_logged_engines(status.at("replicas"))) {
+    messages.emplace_back("the log has engines, but no replica has one");
+  }
   for (const Json& engine : status.at("engines")) {
     const std::uint64_t id = get_number(engine, "id");
     if (!is_engine_serving(engine)) {
@@ -176,6 +181,14 @@ constexpr auto kConditions = std::to_array<Condition>({
 
 bool is_engine_serving(const Json& engine) {
   return get_field(engine, "state") == "running" || is_engine_backfilling(engine);
+}
+
+bool has_logged_engines(const Json& replicas) {
+  return std::count_if(replicas.begin(), replicas.end(), [](const Json& replica) {
+           const Json versions = get_field(replica, "declared_rules_versions");
+           return versions.is_array() &&
+                  std::count_if(versions.begin(), versions.end(), std::not_fn(&Json::empty)) >= 2;
+         }) >= 2;
 }
 
 std::vector<std::string> list_health_conditions() {

@@ -29,4 +29,7 @@ namespace slotlog::admin {
 [[nodiscard]] bool tolerates_fault(const Json& status);
 [[nodiscard]] bool has_three_copies(const Json& status);
 
+// Whether two of `replicas` report that two engines have logged a build.
+[[nodiscard]] bool has_logged_engines(const Json& replicas);
+
 }  // namespace slotlog::admin

@@ -9,6 +9,7 @@
 #include "admin/cluster_recovery.h"
 #include "admin/key_change.h"
 #include "admin/late_partitions.h"
+#include "admin/recovery_steps.h"
 #include "base/directory_contents.h"
 #include "base/errors.h"
 #include "base/file_link.h"
@@ -19,6 +20,7 @@
 #include "config/layout.h"
 #include "config/market.h"
 #include "config/storage_options.h"
+#include "engine_store/archive_source.h"
 #include "engine_store/copied_files.h"
 #include "storage/archive/archive.h"
 #include "storage/archive/log_copy.h"
@@ -146,6 +148,9 @@ protocol::Registry restore_replica(const ClusterConfig& config, storage::Archive
 void restore_engines(const ClusterConfig& config, const storage::Archive& archive,
                      const engine::CopiedFiles& files, const Certificates& certificates,
                      const protocol::EngineLedger& ledger, SuccessorStart& start) {
+  if (engine::find_build_index(ledger) != protocol::LogIndex{}) {
+    for (const protocol::ReplicaId id : protocol::kReplicaIds) retain_log_for_engine(config, id);
+  }
   std::vector<protocol::EngineCertificate> usable;
   for (const auto& [index, certificate] : certificates) {
     if (index >= get_last_index(archive.get_start()) &&

@@ -176,6 +176,7 @@ ExtractProof export_from_archive(const config::ClusterConfig& config, const Expo
   const auto history = open_archive_history(archive);
   ExtractProof proof{config.get_cluster_id(), find_range(*history, options)};
   write_orders(*history, proof.claim, writer);
+  if (proof.claim.query.until_ns == proof.claim.last_timestamp_ns) archive.check_end();
   for (const auto& [id, key] : keys) {
     proof.signatures[id] = key.sign_message(encode_extract_statement(proof.cluster, proof.claim));
   }

@@ -6,6 +6,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "audit/void_output.h"
 #include "base/errors.h"
 #include "base/hex.h"
 #include "base/text_encoding.h"
@@ -299,6 +300,7 @@ void check_extract_proof(const config::ClusterConfig& config, const ExtractProof
         "the extract ends at index {}, and a later recovery replaced the entries from index {}",
         get_value(proof.claim.query.last_index), *index));
   }
+  if (proof.output) check_output_generation(config, proof.output->claim);
 }
 
 }  // namespace slotlog::audit

@@ -64,7 +64,8 @@ class ExtractWriter {
 ExtractProof read_extract_file(const std::filesystem::path& path);
 
 // Throws std::runtime_error unless two replicas of `config` signed a claim that covers its time
-// range, two engines signed any output, and no recovery has since replaced an entry of it.
+// range, two engines signed any output, and no recovery or acceptance of a build has since replaced
+// any of it.
 void check_extract_proof(const config::ClusterConfig& config, const ExtractProof& proof);
 
 }  // namespace slotlog::audit

@@ -41,9 +41,16 @@ void replace_file_durably(const std::filesystem::path& path, ByteSpan contents) 
   const std::filesystem::path temporary_path = path.string() + ".tmp";
   std::filesystem::remove(temporary_path);
   const File file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, 0666);
-  copy_owner_and_mode(path, file.get_descriptor());
-  file.write_at(0, contents);
-  sync_path(temporary_path);
+  try {
+    copy_owner_and_mode(path, file.get_descriptor());
+    file.write_at(0, contents);
+    sync_path(temporary_path);
+  } catch (const std::system_error&) {
+    // It may have all the space that was free.
+    std::error_code ignored;
+    std::filesystem::remove(temporary_path, ignored);
+    throw;
+  }
   std::filesystem::rename(temporary_path, path);
   sync_path(std::filesystem::absolute(path).parent_path());
 }

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "admin/engine_operations.h"
+#include "audit/void_output.h"
 #include "base/errors.h"
 #include "base/hex.h"
 #include "cli/operator_command.h"
@@ -52,7 +53,12 @@ class AcceptBuildCommand final : public OperatorCommand {
       throw InputError(fmt::format("HASH is '{}', expected {} hexadecimal digits", text_,
                                    2 * build_hash.size()));
     }
-    return admin::accept_engine_build(client, build_hash);
+    audit::check_acceptance_record(client.get_config());
+    Json result = admin::accept_engine_build(client, build_hash);
+    audit::record_build_acceptance(
+        client.get_config(),
+        {result.at("index"), result.at("output_generation"), result.at("first_void_index")});
+    return result;
   }
 
   std::string text_;

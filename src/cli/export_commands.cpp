@@ -28,7 +28,10 @@ std::string format_summary(const audit::ExtractProof& proof) {
                {"last_index", get_value(query.last_index)},
                {"ends_with_log", query.until_ns == proof.claim.last_timestamp_ns},
                {"signers", signers}};
-  if (proof.output) summary["output_count"] = proof.output->claim.message_count;
+  if (proof.output) {
+    summary["output_count"] = proof.output->claim.message_count;
+    summary["output_generation"] = proof.output->claim.output_generation;
+  }
   return summary.dump() + "\n";
 }
 

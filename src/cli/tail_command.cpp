@@ -262,7 +262,7 @@ class TailCommand final : public MarketCommand {
         .prints_json = prints_json_,
         .timeout = timeout_};
     if (archive_path_) {
-      return print_stored_output(options, find_archive_path() / "engine", load_optional_config());
+      return print_stored_output(options, find_archive_path(), load_optional_config());
     }
     print_engine_output(options);
   }

@@ -7,7 +7,8 @@
 #include "base/hex.h"
 #include "cli/standard_output.h"
 #include "client/output_source.h"
-#include "engine_store/stored_output.h"
+#include "config/storage_options.h"
+#include "engine_store/archive_coverage.h"
 #include "storage/format/ownership.h"
 
 namespace slotlog::cli {
@@ -126,11 +127,13 @@ void print_engine_output(OutputTailOptions options) {
 void print_stored_output(const OutputTailOptions& options, const std::filesystem::path& directory,
                          const std::optional<config::ClusterConfig>& config) {
   const client::OutputSource source = client::select_output_source(options.stream);
-  engine::MessageReader reader(directory);
-  const std::uint64_t generation = reader.get_cluster().generation;
+  const engine::ListedFiles files = engine::list_engine_files(
+      directory, config ? config::list_first_void_indexes(*config) : storage::FirstVoidIndexes{});
+  engine::MessageReader reader(files);
+  const std::uint64_t generation = files.cluster.generation;
   std::uint64_t first_void_index = UINT64_MAX;
   if (config) {
-    storage::check_cluster(reader.get_cluster(), config->get_cluster_id(), directory.string());
+    storage::check_cluster(files.cluster, config->get_cluster_id(), directory.string());
     first_void_index =
         config::find_first_reassigned_index(*config, generation).value_or(UINT64_MAX);
   }
@@ -145,8 +148,13 @@ void print_stored_output(const OutputTailOptions& options, const std::filesystem
        sequence < end_sequence; ++sequence) {
     const std::optional<protocol::OutputRecord> record =
         reader.find_message(source.output_id, sequence);
-    const bool is_void = record && get_value(record->index) >= first_void_index;
+    const bool is_void =
+        record && get_value(record->index) >= std::min(first_void_index, files.first_void_index);
     if ((!record || is_void || text.size() >= kWriteSize) && !write_standard_output(text)) return;
+    if (is_void && files.first_void_index < first_void_index) {
+      throw std::runtime_error(fmt::format("`accept-build` replaced the output in {} from index {}",
+                                           directory.string(), files.first_void_index));
+    }
     if (is_void) {
       throw std::runtime_error(
           fmt::format("{} is of generation {}, and a recovery replaced the entries from index {}",

@@ -20,8 +20,9 @@ struct OutputTailOptions {
 // Prints the messages that two engines send.
 void print_engine_output(OutputTailOptions options);
 
-// Prints those that the engine's files in `directory` hold. Throws at the first message of an entry
-// that a recovery in `config` has replaced, and InputError for the files of another cluster.
+// Prints those that `directory` holds: an archive, a standby's copy or a replica's directory.
+// Throws at the first message that an acceptance of a build or a recovery in `config` has replaced,
+// and InputError for the files of another cluster.
 void print_stored_output(const OutputTailOptions& options, const std::filesystem::path& directory,
                          const std::optional<config::ClusterConfig>& config);
 

@@ -7,6 +7,7 @@
 
 #include "base/hex.h"
 #include "config/storage_options.h"
+#include "engine_store/archive_coverage.h"
 #include "engine_store/copied_files.h"
 #include "storage/archive/archive_verification.h"
 #include "storage/maintenance/archive_record.h"
@@ -59,6 +60,15 @@ Json describe_manifest(const storage::Archive& archive) {
           {"file_count", file_count}};
 }
 
+Json describe_ranges(const std::vector<storage::ArchivedRange>& ranges) {
+  Json list = Json::array();
+  for (const storage::ArchivedRange& range : ranges) {
+    list.push_back(
+        {{"first_index", get_value(range.first)}, {"last_index", get_value(range.last)}});
+  }
+  return list;
+}
+
 // A question that the files at hand cannot answer.
 struct Unknown {
   std::string_view key;
@@ -69,6 +79,7 @@ constexpr Unknown kFirstFiles{"first_files", "its first files are missing"};
 constexpr Unknown kLastFiles{"last_files", "its last files are missing"};
 constexpr Unknown kLaterDays{"later_days", "later trading days are missing"};
 constexpr Unknown kVoidEntries{"void_entries", "a recovery has replaced any of its entries"};
+constexpr Unknown kEngineFiles{"engine_files", "the engines' files of its last close are missing"};
 
 // An archive cannot show that nothing followed its last file. Only its replica's record does.
 std::vector<Unknown> list_unknowns(const storage::Archive& archive, bool has_config,
@@ -104,6 +115,13 @@ void print_text(const Json& report, const std::vector<Unknown>& unknowns) {
     fmt::print("lacks the archived indexes {} to {}\n", get_text(range["first_index"]),
                get_text(range["last_index"]));
   }
+  for (const Json& range : report["missing_output"]) {
+    fmt::print("lacks output of the indexes {} to {}\n", get_text(range["first_index"]),
+               get_text(range["last_index"]));
+  }
+  for (const Json& index : report["missing_snapshots"]) {
+    fmt::print("lacks the snapshot of the close at index {}\n", get_text(index));
+  }
   for (const Unknown& unknown : unknowns) fmt::print("it is unknown whether {}\n", unknown.text);
   if (!report["verified"].get<bool>()) return fmt::print("verification failed\n");
   const std::string omission = report["archived_index"] > report["last_index"]
@@ -138,10 +156,18 @@ ExitCode run_archive_verification(const std::filesystem::path& path,
   const Json comparisons =
       config ? compare_with_replicas(archive, *config, result.damage) : Json::array();
   const bool has_record = archived_index != protocol::LogIndex{};
-  const std::vector<Unknown> unknowns = list_unknowns(archive, config.has_value(), has_record);
+  std::vector<Unknown> unknowns = list_unknowns(archive, config.has_value(), has_record);
+  // A replica's directory and a standby's copy keep only their newest snapshots.
+  const engine::ArchiveCoverage coverage =
+      archive.may_grow() || parts.empty()
+          ? engine::ArchiveCoverage{}
+          : engine::derive_archive_coverage(archive, options.thread_count);
+  if (coverage.has_uncertified_close) unknowns.push_back(kEngineFiles);
   const bool may_lack_end_of_day = !parts.empty() && !archive.may_grow() && !has_record &&
                                    !storage::ends_with_trading_day(archive);
-  const bool has_whole_days = missing_ranges.empty() && !may_lack_end_of_day;
+  const bool has_whole_days = missing_ranges.empty() && !may_lack_end_of_day &&
+                              coverage.missing_output.empty() &&
+                              coverage.closes_without_snapshot.empty();
   const bool has_passed = result.damage.empty() &&
                           (has_whole_days || options.allows_partial_days) &&
                           std::all_of(comparisons.begin(), comparisons.end(),
@@ -154,7 +180,9 @@ ExitCode run_archive_verification(const std::filesystem::path& path,
               {"chain_digest", encode_hex(result.tip.position.digest)},
               {"segment_count", result.segment_count},
               {"manifest", describe_manifest(archive)},
-              {"missing_ranges", Json::array()},
+              {"missing_ranges", describe_ranges(missing_ranges)},
+              {"missing_output", describe_ranges(coverage.missing_output)},
+              {"missing_snapshots", Json::array()},
               {"unknown", Json::array()},
               {"damage", Json::array()},
               {"comparisons", comparisons}};
@@ -162,9 +190,8 @@ ExitCode run_archive_verification(const std::filesystem::path& path,
     report["damage"].push_back(
         {{"path", damage.path.string()}, {"offset", damage.offset}, {"reason", damage.reason}});
   }
-  for (const storage::ArchivedRange& range : missing_ranges) {
-    report["missing_ranges"].push_back(
-        {{"first_index", get_value(range.first)}, {"last_index", get_value(range.last)}});
+  for (const protocol::LogIndex index : coverage.closes_without_snapshot) {
+    report["missing_snapshots"].push_back(get_value(index));
   }
   for (const Unknown& unknown : unknowns) report["unknown"].push_back(unknown.key);
   if (options.prints_json) {

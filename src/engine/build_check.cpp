@@ -43,7 +43,8 @@ void BuildCheck::restart_check() {
   restored_index_ = last_record_index_ = state_->get_index();
   checksum_ = state_->get_mark().checksum;
   comparison_.reset();
-  if (names_difference_) comparison_.emplace(context_->directory, state_->get_message_counts());
+  if (names_difference_)
+    comparison_.emplace(list_directory_files(context_->directory), state_->get_message_counts());
 }
 
 BuildCheck::Action BuildCheck::advance_check(std::uint64_t restore_number) {
@@ -64,8 +65,10 @@ BuildCheck::Action BuildCheck::advance_check(std::uint64_t restore_number) {
   // a release that logged none.
   if (logged.declaration_index == LogIndex{} &&
       restored_index_ >= get_last_copied_index(context_->config)) {
-    mark_.store_mark(OutputMark{});
-    pass_check(*ledger);
+    if (ledger->accepted_build_hash == declaration_.build_hash || check_stored_output()) {
+      mark_.store_mark(OutputMark{});
+      pass_check(*ledger);
+    }
   } else if (ledger->accepted_build_hash == declaration_.build_hash &&
              ledger->acceptance_index != logged.declaration.acceptance_index) {
     mark_.store_mark(std::nullopt);
@@ -77,6 +80,29 @@ BuildCheck::Action BuildCheck::advance_check(std::uint64_t restore_number) {
   }
   if (has_passed() && has_skipped_snapshot_) return Action::kRestoreAgain;
   return phase_ == Phase::kWaiting ? Action::kWait : Action::kApplyEntries;
+}
+
+// An earlier release left no mark and logged no build, but stored its output at a clean stop.
+bool BuildCheck::check_stored_output() {
+  if (!comparison_) {
+    const ListedFiles files = list_directory_files(context_->directory);
+    last_stored_index_ = files.segments.empty() ? 0 : files.segments.back().index.name.last_index;
+    if (last_stored_index_ <= restored_index_) return true;
+    comparison_.emplace(files, state_->get_message_counts());
+  }
+  if (state_->get_index() < last_stored_index_ && !comparison_->has_difference()) {
+    phase_ = Phase::kComparingStoredOutput;
+    return false;
+  }
+  const auto difference = comparison_->find_first_difference(state_->get_index());
+  if (difference) throw_contradiction(describe_difference(*difference));
+  return true;
+}
+
+void BuildCheck::throw_contradiction(std::string_view difference) const {
+  throw InputError(
+      fmt::format("this program contradicts the output that the engine has served: {}. {}",
+                  difference, describe_remedies()));
 }
 
 // A delivered message came from two engines. So if both others have checked this build, it is
@@ -129,10 +155,8 @@ bool BuildCheck::check_mark(const EngineLedger& ledger) {
   }
   if (!std::exchange(names_difference_, true)) return true;
   const auto difference = comparison_->find_first_difference(state_->get_index());
-  throw InputError(fmt::format(
-      "this program contradicts the output that the engine has served: {}. {}",
-      difference ? describe_difference(*difference) : "a message differs for one of " + range,
-      describe_remedies()));
+  throw_contradiction(difference ? describe_difference(*difference)
+                                 : "a message differs for one of " + range);
 }
 
 std::string BuildCheck::describe_remedies() const {
@@ -208,7 +232,7 @@ void BuildCheck::handle_output(const OutputBatch& batch) {
   }
   const std::uint64_t served_checksum = mark_.get_mark().value_or(OutputMark{}).checksum;
   batch.visit_records([&](OutputId output_id, const OutputRecord& record) {
-    if (checksum_ == served_checksum) return;
+    if (phase_ != Phase::kComparingStoredOutput && checksum_ == served_checksum) return;
     checksum_ = extend_output_checksum(checksum_, output_id, record);
     if (comparison_) comparison_->compare_message(output_id, record);
   });

@@ -41,6 +41,7 @@ class BuildCheck {
   [[nodiscard]] bool has_passed() const { return phase_ >= Phase::kDeclaring; }
   // The next advance_check() must come before any later entry.
   [[nodiscard]] std::uint64_t get_last_index() const {
+    if (phase_ == Phase::kComparingStoredOutput) return last_stored_index_;
     return phase_ == Phase::kComparing ? served_index_ : UINT64_MAX;
   }
   // A snapshot would outlive a failed check, so one that is due before has_passed() is skipped.
@@ -57,8 +58,18 @@ class BuildCheck {
   void set_last_legacy_index(std::optional<protocol::LogIndex> index);
 
  private:
-  enum class Phase : std::uint8_t { kStarting, kWaiting, kComparing, kDeclaring, kServing };
+  enum class Phase : std::uint8_t {
+    kStarting,
+    kWaiting,
+    kComparing,
+    kComparingStoredOutput,
+    kDeclaring,
+    kServing
+  };
 
+  // Returns whether the replay has reproduced all stored output.
+  bool check_stored_output();
+  [[noreturn]] void throw_contradiction(std::string_view difference) const;
   void check_without_mark(const protocol::EngineLedger& ledger);
   // Returns whether to replay again, to find the message that differs.
   bool check_mark(const protocol::EngineLedger& ledger);
@@ -78,10 +89,12 @@ class BuildCheck {
   std::uint64_t served_index_;
   // Only engine records are between `restored_index_` and this index.
   std::uint64_t last_record_index_ = 0;
+  // The end of the stored output at the start of check_stored_output().
+  std::uint64_t last_stored_index_ = 0;
   // Of the replay's output. It stays once it equals the mark's.
   std::uint64_t checksum_ = 0;
   bool has_skipped_snapshot_ = false;
-  // Only the second replay of a failing check reads the stored output.
+  // With a mark, only the second replay of a failing check reads the stored output.
   bool names_difference_ = false;
   std::optional<OutputComparison> comparison_;
   std::string wait_reason_;

@@ -78,9 +78,7 @@ class Engine::Implementation final : private StateListener {
         std::this_thread::sleep_for(kBlockedPollInterval);
       }
       now = Clock::now();
-      reporter_.report_progress(now, is_searching_legacy_index_ && context_.needs_snapshot.load()
-                                         ? describe_missing_legacy_index(context_.directory)
-                                         : check_.get_wait_reason());
+      reporter_.report_progress(now, describe_wait_reason());
     } while (now < deadline);
   } catch (const std::exception& error) {
     reporter_.report_failure(error.what());
@@ -104,6 +102,14 @@ class Engine::Implementation final : private StateListener {
   }
 
  private:
+  [[nodiscard]] std::string describe_wait_reason() const {
+    if (is_searching_legacy_index_ && context_.needs_snapshot.load()) {
+      return describe_missing_legacy_index(context_.directory);
+    }
+    const std::string& reason = check_.get_wait_reason();
+    return reason.empty() ? snapshots_.describe_unshared_output() : reason;
+  }
+
   void handle_registry(const protocol::Registry& registry) override {
     check_.check_acceptance(registry.get_engine_ledger());
     context_.publish_registry(registry);

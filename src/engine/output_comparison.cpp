@@ -42,20 +42,13 @@ std::string describe_difference(const OutputDifference& difference) {
 
 namespace engine {
 
-OutputComparison::OutputComparison(const std::filesystem::path& directory,
-                                   MessageCounts message_counts)
-    : reader_(directory), message_counts_(std::move(message_counts)) {
-  const Manifest manifest = read_manifest(directory).value_or(Manifest{});
-  if (!manifest.segments.empty()) first_complete_index_ = manifest.segments[0].name.first_index;
-  for (const auto& [name, is_complete] : manifest.segments) {
-    last_complete_index_ = name.last_index;
-    const auto index =
-        read_segment_index(get_file_path(directory, FileKind::kIndex, name.first_index));
-    if (!index || index->name != name) {
-      first_complete_index_ = name.last_index + 1;
-      continue;
-    }
-    for (const Extent& table : index->tables) {
+OutputComparison::OutputComparison(const ListedFiles& files, MessageCounts message_counts)
+    : reader_(files),
+      message_counts_(std::move(message_counts)),
+      first_complete_index_(files.first_complete_index) {
+  for (const WrittenSegment& segment : files.segments) {
+    last_complete_index_ = segment.index.name.last_index;
+    for (const Extent& table : segment.index.tables) {
       stored_end_sequences_[table.output_id] = table.end_sequence;
     }
   }

@@ -6,12 +6,11 @@
 
 namespace slotlog::engine {
 
-// Finds the first message in which a replay differs from an engine directory's stored output.
+// Finds the first message in which a replay differs from the stored output.
 class OutputComparison {
  public:
-  // The replay starts after `message_counts` messages. Throws InputError if
-  // `directory` has no valid manifest.
-  OutputComparison(const std::filesystem::path& directory, MessageCounts message_counts);
+  // The replay starts after `message_counts` messages.
+  OutputComparison(const ListedFiles& files, MessageCounts message_counts);
 
   // Takes the replay's next message. It has no effect after a difference.
   void compare_message(OutputId output_id, const protocol::OutputRecord& record);

@@ -59,6 +59,8 @@ void OutputImporter::poll_import(const EngineLedger& ledger) {
   store_version_ = store_->get_version();
   ledger_ = ledger;
   record_.reset();
+  is_own_output_certified_ = false;
+  unshared_segments_.clear();
   const Manifest& manifest = store_->get_manifest();
   const std::uint64_t import_index = get_value(ledger.import_index);
   is_complete_ = import_index == 0 &&
@@ -92,6 +94,7 @@ void OutputImporter::poll_import(const EngineLedger& ledger) {
   const bool may_split = manifest.is_migrated || (have_peers_logged && has_all_lists);
   if (!list_held_segments(import_index, *base, may_split ? lists : std::span<SegmentList>(), held))
     return;
+  is_own_output_certified_ = held.empty();
   const bool is_split = !awaits_split(held, lists[0]) && !awaits_split(held, lists[1]);
   select_merge(*base, lists);
   lists.push_back(held);
@@ -101,6 +104,12 @@ void OutputImporter::poll_import(const EngineLedger& ledger) {
              is_certified ? ledger.imported_output : mirror_->store_list(agreed)};
   const EngineImport& logged = ledger.engines[engine_].latest_import;
   is_complete_ = !merger_ && has_all_lists && is_split && is_certified && logged == *record_;
+  if (is_complete_ && manifest.is_migrated) {
+    std::ranges::copy_if(held, std::back_inserter(unshared_segments_), [&](const auto& name) {
+      return store_->find_segment(name.first_index)->is_complete &&
+             find_overlap(lists[0], name) == nullptr && find_overlap(lists[1], name) == nullptr;
+    });
+  }
   // Until then, a record that this engine has submitted may name any of its lists.
   if (logged != *record_) return;
   used_lists.insert({logged.held.digest, logged.agreed.digest});

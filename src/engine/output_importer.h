@@ -23,6 +23,12 @@ class OutputImporter {
   [[nodiscard]] const std::optional<protocol::EngineImport>& get_record() const { return record_; }
   // Whether all that this engine and a peer hold is certified.
   [[nodiscard]] bool is_complete() const { return is_complete_; }
+  // The same, except that no faulty peer can delay it in a new cluster.
+  [[nodiscard]] bool is_settled() const {
+    return is_complete_ || (is_own_output_certified_ && !store_->get_manifest().is_migrated);
+  }
+  // Once is_complete(), the converted segments that only this engine has, and no firm can read.
+  [[nodiscard]] const SegmentList& get_unshared_segments() const { return unshared_segments_; }
 
  private:
   // Returns false if it has rewritten a segment instead.
@@ -38,6 +44,8 @@ class OutputImporter {
   EngineMirror* mirror_;
   std::optional<protocol::EngineImport> record_;
   bool is_complete_ = false;
+  bool is_own_output_certified_ = false;
+  SegmentList unshared_segments_;
   std::optional<SegmentMerger> merger_;
   // The peers' copies in the latest merge of each segment, by first index.
   std::map<std::uint64_t, SegmentMerger::PeerNames> merged_names_;

@@ -47,18 +47,28 @@ void RecomputationPlanner::update_deficit() {
   Deficit deficit;
   std::uint64_t message_count = 0;
   std::uint64_t last_incomplete_index = manifest.trimmed_index;
+  const StoredSnapshot snapshot = store_->get_certified_snapshot();
+  bool has_newest_segment = snapshot.digest.output == ObjectDigest{};
+  ObjectDigest listed_digest;
   for (const auto& [name, is_complete] : manifest.segments) {
+    const auto index = store_->get_output().find_index(name.first_index);
+    const ObjectDigest previous_digest = std::exchange(listed_digest, name.index);
+    has_newest_segment |= name.index == snapshot.digest.output;
+    // Retention may have deleted older output than the segment that precedes it in the chain.
+    if (index && index->previous != ObjectDigest{} && index->previous != previous_digest) {
+      last_incomplete_index = name.first_index - 1;
+    }
     if (!is_complete) {
       deficit.incomplete_segments.push_back(name.first_index);
       last_incomplete_index = name.last_index;
     }
-    if (manifest.trimmed_index != 0 || name.first_index > restored_index_) continue;
-    if (const auto index = store_->get_output().find_index(name.first_index)) {
-      for (const Extent& table : index->tables) {
-        message_count += table.end_sequence - table.first_sequence;
-      }
+    if (manifest.trimmed_index != 0 || name.first_index > restored_index_ || !index) continue;
+    for (const Extent& table : index->tables) {
+      message_count += table.end_sequence - table.first_sequence;
     }
   }
+  if (!has_newest_segment)
+    last_incomplete_index = std::max(last_incomplete_index, snapshot.get_index());
   deficit.has_gap = manifest.trimmed_index == 0 && message_count < restored_message_count_;
   context_->has_output_gap.store(deficit.has_gap);
   context_->last_incomplete_index.store(

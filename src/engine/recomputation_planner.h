@@ -16,6 +16,8 @@ class RecomputationPlanner {
   // Call it before a Restore of the snapshot `index`, which follows `message_count` messages.
   void handle_restore(std::uint64_t index, std::uint64_t message_count);
   void poll_plan(const protocol::EngineLedger& ledger, MonotonicTime now);
+  // Publishes what the store lacks. poll_plan() does that too.
+  void update_deficit();
   // True until the replay has ended or has proved impossible.
   [[nodiscard]] bool is_pending() const { return request_ && !is_exhausted_; }
   [[nodiscard]] std::uint64_t get_segment_count() const { return segment_count_; }
@@ -31,7 +33,6 @@ class RecomputationPlanner {
     bool operator==(const Deficit&) const = default;
   };
 
-  void update_deficit();
   void store_results(MonotonicTime now);
   void create_request(const protocol::EngineLedger& ledger);
 

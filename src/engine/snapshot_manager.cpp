@@ -8,6 +8,8 @@
 #include "base/whole_file.h"
 #include "config/layout.h"
 #include "engine/snapshot_schedule.h"
+#include "engine_store/archive_source.h"
+#include "engine_store/replica_reserve.h"
 
 namespace slotlog::engine {
 namespace {
@@ -111,6 +113,7 @@ bool SnapshotManager::has_pending_work() const {
 }
 
 void SnapshotManager::run_tick(MonotonicTime now) {
+  const std::uint64_t version = store_.get_version();
   if (ledger_link_.is_current()) {
     discard_void_state();
     context_->set_ledger(get_ledger());
@@ -126,6 +129,11 @@ void SnapshotManager::run_tick(MonotonicTime now) {
   mark_damaged_segments();
   if (ledger_link_.is_current()) planner_.poll_plan(get_ledger(), now);
   scrubber_.poll_scrub(now);
+  // The mirror's latest poll preceded this tick.
+  if (has_archive() && version == store_.get_version() && ledger_link_.is_current() &&
+      mirror_.is_complete() && importer_.is_settled() && !planner_.is_pending()) {
+    store_.mark_settled(context_->last_incomplete_index.load());
+  }
   store_.save_manifest();
 }
 
@@ -222,6 +230,7 @@ void SnapshotManager::store_saved_state(MonotonicTime now) {
     }
     return last_segment_signal_.release();
   }
+  check_reserve_for_snapshot(context_->directory, store_.get_disk_reserve_bytes(), bytes.size());
   const EngineDigest digest{LogIndex{saved_state_->index}, compute_object_digest(bytes),
                             finished_segment_->output};
   store_.add_computed_segment(finished_segment_->segment);
@@ -429,12 +438,16 @@ void SnapshotManager::mark_damaged_segments() {
 }
 
 void SnapshotManager::apply_retention() {
+  const std::uint64_t trim_limit =
+      has_archive() ? read_output_trim_limit(context_->directory) : UINT64_MAX;
   if (const std::uint64_t limit = context_->options.output_retention_bytes;
       limit != kRetainOutputByDay) {
-    store_.trim_output(limit, UINT64_MAX);
+    store_.trim_output(limit, UINT64_MAX, trim_limit);
   } else {
-    store_.trim_output(kEarlierDaysOutputBytes, context_->previous_day_first_index.load());
+    store_.trim_output(kEarlierDaysOutputBytes, context_->previous_day_first_index.load(),
+                       trim_limit);
   }
+  planner_.update_deficit();
   // A replica that is recovering understates its durable index.
   std::optional<LogIndex> durable_index;
   if (ledger_link_.is_current()) durable_index = ledger_link_.get_answer()->durable_index;
@@ -466,9 +479,25 @@ void SnapshotManager::compare_with_peers() {
   context_->progress.set_peers(peer_count, differing_count);
 }
 
+std::string SnapshotManager::describe_unshared_output() const {
+  const std::uint64_t last_index = last_unshared_index_.load();
+  if (last_index == 0) return {};
+  return fmt::format(
+      "no other engine has some output of the entries {} to {}, so firms cannot read it. Give "
+      "another replica the log from index 1 with `slotlog restore`; or, to give that output up, "
+      "move "
+      "those entries' .output files out of {}",
+      first_unshared_index_.load(), last_index,
+      get_file_path(context_->directory, FileKind::kOutput, 0).parent_path().string());
+}
+
 void SnapshotManager::publish_status() {
+  const SegmentList& unshared = importer_.get_unshared_segments();
+  if (!unshared.empty()) first_unshared_index_.store(unshared.front().first_index);
+  last_unshared_index_.store(unshared.empty() ? 0 : unshared.back().last_index);
   context_->has_complete_store.store(mirror_.is_complete() && importer_.is_complete() &&
-                                     damaged_segments_.empty() && !planner_.is_pending());
+                                     unshared.empty() && damaged_segments_.empty() &&
+                                     !planner_.is_pending());
   context_->fetched_segment_count.store(mirror_.get_fetched_segment_count() +
                                         planner_.get_segment_count());
   const Manifest& manifest = store_.get_manifest();

@@ -53,6 +53,9 @@ class SnapshotManager {
   }
   // Sets the fields about accepted, fetched, damaged and divergent snapshots.
   [[nodiscard]] EngineStatus get_status() const;
+  // Why the store stays incomplete after an import, and what an operator can do; empty if it does
+  // not.
+  [[nodiscard]] std::string describe_unshared_output() const;
   void rethrow_failure() const { thread_.rethrow_failure(); }
 
   // For the output service.
@@ -75,6 +78,9 @@ class SnapshotManager {
   void run_tick(MonotonicTime now);
   [[nodiscard]] bool has_pending_work() const;
   [[nodiscard]] const protocol::EngineLedger& get_ledger() const;
+  [[nodiscard]] bool has_archive() const {
+    return !context_->config.settings.archive_command.empty();
+  }
   void restore_at_start_up();
   void confirm_stored_snapshots();
   void discard_void_state();
@@ -104,6 +110,9 @@ class SnapshotManager {
   Mailbox<Restore> restores_;
   Mailbox<ByteVector> spare_buffers_;
   std::atomic<bool> is_restoring_ = false;
+  // Of OutputImporter::get_unshared_segments(). The second is 0 if there are none.
+  std::atomic<std::uint64_t> first_unshared_index_ = 0;
+  std::atomic<std::uint64_t> last_unshared_index_ = 0;
   std::binary_semaphore last_segment_signal_{0};
   mutable std::mutex status_mutex_;
   EngineStatus status_;

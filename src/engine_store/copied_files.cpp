@@ -21,6 +21,19 @@ std::optional<crypto::Digest> parse_digest(const fs::path& path) {
                                                               : std::nullopt;
 }
 
+std::optional<ByteVector> read_intact_file(const fs::path& path, const crypto::Digest& digest) {
+  std::optional<ByteVector> bytes = read_checksummed_file(path);
+  if (bytes && compute_object_digest(*bytes).digest != digest) return std::nullopt;
+  return bytes;
+}
+
+// No digest covers the padding after the tables.
+bool is_padding_zero(const fs::path& path, const SegmentIndex& index) {
+  ByteVector buffer(kDirectIoAlignment);
+  const ByteSpan padding = File(path, O_RDONLY).read_pages_at(index.name.output_size, buffer);
+  return std::ranges::count(padding, std::byte{}) == std::ssize(padding);
+}
+
 }  // namespace
 
 fs::path get_copied_engine_directory(const fs::path& path) { return path / "engine"; }
@@ -32,14 +45,14 @@ CopiedFiles::CopiedFiles(const fs::path& path, bool shares_output) {
   manifest_ = read_manifest(directory).value_or(Manifest{});
   for (const StoredSnapshot& snapshot : manifest_.snapshots) {
     if (!snapshot.is_complete) continue;
-    paths_[{FileKind::kSnapshot, snapshot.digest.snapshot.digest}] =
-        get_file_path(directory, FileKind::kSnapshot, snapshot.get_index());
+    paths_.emplace(Key{FileKind::kSnapshot, snapshot.digest.snapshot.digest},
+                   get_file_path(directory, FileKind::kSnapshot, snapshot.get_index()));
   }
   for (const auto& [name, is_complete] : manifest_.segments) {
     for (const FileKind kind : {FileKind::kIndex, FileKind::kOutput}) {
       const fs::path file_path = get_file_path(directory, kind, name.first_index);
       if (is_complete || (kind == FileKind::kIndex && exists(file_path))) {
-        paths_[{kind, name.index.digest}] = file_path;
+        paths_.emplace(Key{kind, name.index.digest}, file_path);
       }
     }
   }
@@ -50,11 +63,11 @@ CopiedFiles::CopiedFiles(const fs::path& path, bool shares_output) {
     if (exists(parent)) named_paths.insert(named_paths.end(), fs::directory_iterator(parent), {});
   }
   for (const fs::path& named_path : named_paths) {
-    for (const FileKind kind :
-         {FileKind::kSnapshot, FileKind::kIndex, FileKind::kOutput, FileKind::kList}) {
+    for (const FileKind kind : {FileKind::kSnapshot, FileKind::kIndex, FileKind::kOutput,
+                                FileKind::kList, FileKind::kPartition}) {
       const auto digest =
           named_path.extension() == get_extension(kind) ? parse_digest(named_path) : std::nullopt;
-      if (digest) paths_[{kind, *digest}] = named_path;
+      if (digest) paths_.emplace(Key{kind, *digest}, named_path);
     }
   }
 }
@@ -75,15 +88,23 @@ std::vector<EngineCertificate> CopiedFiles::list_certificates(
 }
 
 fs::path CopiedFiles::find_path(FileKind kind, const crypto::Digest& digest) const {
-  const auto found = paths_.find({kind, digest});
-  return found == paths_.end() ? fs::path() : found->second;
+  // The last one is a file that an operator has added.
+  const auto [first, end] = paths_.equal_range({kind, digest});
+  return first == end ? fs::path() : std::prev(end)->second;
 }
 
 std::optional<ByteVector> CopiedFiles::read_file(FileKind kind,
                                                  const crypto::Digest& digest) const {
-  std::optional<ByteVector> bytes = read_checksummed_file(find_path(kind, digest));
-  if (bytes && compute_object_digest(*bytes).digest != digest) return std::nullopt;
-  return bytes;
+  return read_intact_file(find_path(kind, digest), digest);
+}
+
+PartitionSettings CopiedFiles::read_partition_settings() const {
+  for (const auto& [key, path] : paths_) {
+    if (key.first != FileKind::kPartition) continue;
+    const ByteVector bytes = read_intact_file(path, key.second).value_or(ByteVector());
+    if (const auto settings = protocol::decode_value<PartitionSettings>(bytes)) return *settings;
+  }
+  return {};
 }
 
 std::optional<SegmentIndex> CopiedFiles::read_index(const crypto::Digest& digest) const {
@@ -169,9 +190,12 @@ std::vector<fs::path> CopiedFiles::list_damaged_files() const {
   std::vector<fs::path> damaged_paths;
   for (const auto& [key, path] : paths_) {
     const auto& [kind, digest] = key;
+    const bool is_replaced = kind != FileKind::kList && path != find_path(kind, digest);
+    if (is_replaced) continue;
     const auto index = kind == FileKind::kOutput ? read_index(digest) : std::nullopt;
-    const bool is_intact = kind == FileKind::kOutput ? !index || is_output_intact(path, *index)
-                                                     : read_file(kind, digest).has_value();
+    const bool is_intact = kind == FileKind::kOutput ? !index || (is_output_intact(path, *index) &&
+                                                                  is_padding_zero(path, *index))
+                                                     : read_intact_file(path, digest).has_value();
     // A running standby deletes old snapshots.
     if (!is_intact && (kind != FileKind::kSnapshot || exists(path))) damaged_paths.push_back(path);
   }

@@ -41,14 +41,17 @@ class CopiedFiles {
   // Those that lack the digest under which they are stored.
   [[nodiscard]] std::vector<std::filesystem::path> list_damaged_files() const;
 
- private:
-  using Key = std::pair<FileKind, crypto::Digest>;
-
   // Empty if there is no such file.
   [[nodiscard]] std::filesystem::path find_path(FileKind kind, const crypto::Digest& digest) const;
   [[nodiscard]] std::optional<ByteVector> read_file(FileKind kind,
                                                     const crypto::Digest& digest) const;
   [[nodiscard]] std::optional<SegmentIndex> read_index(const crypto::Digest& digest) const;
+  // The default ones unless an archive has others.
+  [[nodiscard]] PartitionSettings read_partition_settings() const;
+
+ private:
+  using Key = std::pair<FileKind, crypto::Digest>;
+
   [[nodiscard]] bool is_shared(const std::filesystem::path& path) const {
     return path.parent_path() == shared_directory_;
   }
@@ -60,7 +63,8 @@ class CopiedFiles {
   // Of a standby's copy.
   Manifest manifest_;
   std::optional<std::filesystem::path> shared_directory_;
-  std::map<Key, std::filesystem::path> paths_;
+  // An archive has a list under one name for each snapshot.
+  std::multimap<Key, std::filesystem::path> paths_;
 };
 
 }  // namespace slotlog::engine

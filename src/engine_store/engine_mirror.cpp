@@ -83,6 +83,8 @@ bool EngineMirror::fetch_snapshots() {
     is_complete = snapshot.is_complete;
     if (is_complete) continue;
     const ObjectDigest& object = snapshot.digest.snapshot;
+    check_reserve_for_snapshot(store_->get_directory(), store_->get_disk_reserve_bytes(),
+                               object.size);
     std::optional<ByteVector> bytes;
     if (checked_snapshots_.insert(object.digest).second) {
       bytes = read_snapshot(store_->get_directory(), snapshot.digest);

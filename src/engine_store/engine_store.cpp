@@ -28,6 +28,22 @@ void rename_existing_file(const fs::path& source, const fs::path& target) {
   if (fs::exists(source)) fs::rename(source, target);
 }
 
+// They may fill the disk. A staged file has the extension of its kind before kStagedExtension.
+void remove_partial_files(const fs::path& directory) {
+  for (const FileKind kind : {FileKind::kSnapshot, FileKind::kOutput}) {
+    const fs::path subdirectory = get_file_path(directory, kind, 0).parent_path();
+    if (!fs::exists(subdirectory)) continue;
+    for (const fs::path& path : fs::directory_iterator(subdirectory)) {
+      const fs::path inner_extension = path.stem().extension();
+      const bool is_staged = inner_extension == get_extension(FileKind::kOutput) ||
+                             inner_extension == get_extension(FileKind::kIndex);
+      if (path.extension() == ".tmp" || (path.extension() == kStagedExtension && !is_staged)) {
+        fs::remove(path);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 EngineStore::EngineStore(fs::path directory, const config::ClusterConfig& config,
@@ -39,6 +55,7 @@ EngineStore::EngineStore(fs::path directory, const config::ClusterConfig& config
   storage::check_cluster(manifest_.cluster, config.get_cluster_id(),
                          storage::get_manifest_path(directory_).string());
   manifest_.partition_settings = {config.settings.partition, config.settings.hash_partition_count};
+  remove_partial_files(directory_);
   // An output directory without the marker would count as that of release 0.2.0.
   create_directories_durably(get_file_path(directory_, FileKind::kSnapshot, 0).parent_path());
   write_format_marker(directory_);
@@ -81,12 +98,16 @@ void EngineStore::load_indexes() {
 void EngineStore::publish_state(const StoredSegment& segment) {
   using enum StoredOutput::State;
   output_.set_state(segment.name.first_index, segment.is_complete ? kComplete : kFetching);
+  if (segment.is_complete) return;
+  std::uint64_t& settled_index = manifest_.archiving.settled_index;
+  settled_index = std::min(settled_index, segment.name.first_index - 1);
 }
 
 void EngineStore::discard_void_data(const config::ClusterConfig& config) {
   const auto void_index = config::find_first_reassigned_index(config, manifest_.cluster.generation);
   manifest_.cluster = config.get_cluster_id();
   if (!void_index) return;
+  manifest_.archiving = {};
   remove_snapshots([&](const StoredSnapshot& snapshot) {
     if (snapshot.get_index() < *void_index) return false;
     report_event_(
@@ -467,14 +488,32 @@ void EngineStore::set_segment_complete(std::uint64_t first_index, bool is_comple
   ++version_;
 }
 
-void EngineStore::trim_output(std::uint64_t max_bytes, std::uint64_t first_kept_index) {
+void EngineStore::mark_settled(std::uint64_t last_missing_index) {
+  if (manifest_.archiving.settled_index == manifest_.certified_index) return;
+  manifest_.archiving.settled_index = manifest_.certified_index;
+  manifest_.archiving.last_missing_index = last_missing_index;
+  ++version_;
+}
+
+void EngineStore::trim_output(std::uint64_t max_bytes, std::uint64_t first_kept_index,
+                              std::uint64_t trim_limit) {
   std::uint64_t newer_bytes = 0;
-  bool is_successor_certified = false;
+  std::uint64_t successor_index = UINT64_MAX;
   for (const auto& [name, is_complete] : boost::adaptors::reverse(manifest_.segments)) {
-    const bool is_newest =
-        !std::exchange(is_successor_certified, name.last_index <= manifest_.certified_index);
+    const std::uint64_t next_last_index = std::exchange(successor_index, name.last_index);
     newer_bytes += name.output_size;
-    if (is_newest || newer_bytes <= max_bytes || name.last_index >= first_kept_index) continue;
+    if (next_last_index > manifest_.certified_index || newer_bytes <= max_bytes ||
+        name.last_index >= first_kept_index) {
+      continue;
+    }
+    if (name.last_index > trim_limit) {
+      // The limit passes a segment once its successor is archived.
+      if (next_last_index > manifest_.archiving.expired_index) {
+        manifest_.archiving.expired_index = next_last_index;
+        ++version_;
+      }
+      continue;
+    }
     manifest_.trimmed_index = name.last_index;
     unlist_segments(0, manifest_.trimmed_index);
     return remove_segment_files(0, manifest_.trimmed_index);

@@ -79,7 +79,11 @@ class EngineStore {
   void set_segment_complete(std::uint64_t first_index, bool is_complete);
   // Deletes the oldest segments while the output exceeds `max_bytes`, but not the newest certified
   // one or a later one, and none with an entry from `first_kept_index` on.
-  void trim_output(std::uint64_t max_bytes, std::uint64_t first_kept_index);
+  // Those that end above `trim_limit` await the archive, which it requests in the manifest.
+  void trim_output(std::uint64_t max_bytes, std::uint64_t first_kept_index,
+                   std::uint64_t trim_limit = UINT64_MAX);
+  // Sets ArchivingState::settled_index to the certified index.
+  void mark_settled(std::uint64_t last_missing_index);
 
  private:
   void discard_void_data(const config::ClusterConfig& config);

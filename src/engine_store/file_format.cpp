@@ -37,7 +37,8 @@ std::filesystem::path get_subdirectory(const std::filesystem::path& directory, F
 }  // namespace
 
 std::string_view get_extension(FileKind kind) {
-  constexpr std::array<std::string_view, 4> kExtensions{".snapshot", ".index", ".output", ".list"};
+  constexpr std::array<std::string_view, 5> kExtensions{".snapshot", ".index", ".output", ".list",
+                                                        ".partition"};
   return kExtensions.at(static_cast<std::size_t>(kind));
 }
 
@@ -136,15 +137,22 @@ std::optional<SegmentIndex> read_segment_index(const std::filesystem::path& path
 std::optional<Manifest> read_manifest(const std::filesystem::path& directory) {
   const auto bytes = storage::read_manifest_section(directory, ManifestSection::kEngineFiles);
   if (!bytes) return std::nullopt;
-  const auto file = protocol::decode_value<ManifestFile>(*bytes);
-  if (!file) storage::refuse_envelope_body(EnvelopeType::kManifest);
-  return Manifest{file->cluster,
-                  file->certified_index,
-                  file->trimmed_index,
-                  file->is_migrated,
-                  decode_list<StoredSnapshot>(file->snapshots),
-                  decode_list<StoredSegment>(file->segments),
-                  file->partition_settings};
+  ByteSpan input = *bytes;
+  ManifestFile file;
+  ArchivingState archiving;
+  // Format 3 ends with the ManifestFile.
+  if (!protocol::read_value(input, file) ||
+      (!input.empty() && !protocol::read_value(input, archiving)) || !input.empty()) {
+    storage::refuse_envelope_body(EnvelopeType::kManifest);
+  }
+  return Manifest{file.cluster,
+                  file.certified_index,
+                  file.trimmed_index,
+                  file.is_migrated,
+                  decode_list<StoredSnapshot>(file.snapshots),
+                  decode_list<StoredSegment>(file.segments),
+                  file.partition_settings,
+                  archiving};
 }
 
 void write_manifest(const std::filesystem::path& directory, const Manifest& manifest) {
@@ -154,13 +162,16 @@ void write_manifest(const std::filesystem::path& directory, const Manifest& mani
   protocol::append_value(
       bytes, ManifestFile{manifest.cluster, manifest.certified_index, manifest.trimmed_index,
                           manifest.is_migrated, snapshots, segments, manifest.partition_settings});
+  protocol::append_value(bytes, manifest.archiving);
   storage::write_manifest_section(directory, ManifestSection::kEngineFiles, bytes);
 }
 
 void write_format_marker(const std::filesystem::path& directory) {
   using Body = std::array<std::byte, kOldSnapshotHeaderSize - storage::kEnvelopeHeaderSize>;
-  replace_file_durably(get_file_path(directory, FileKind::kSnapshot, 0),
-                       storage::encode_envelope(EnvelopeType::kSnapshotHeader, Body{}));
+  const std::filesystem::path path = get_file_path(directory, FileKind::kSnapshot, 0);
+  const ByteVector marker = storage::encode_envelope(EnvelopeType::kSnapshotHeader, Body{});
+  // The disk may be full.
+  if (read_checksummed_file(path) != marker) replace_file_durably(path, marker);
 }
 
 }  // namespace slotlog::engine

@@ -29,6 +29,8 @@ enum class FileKind : std::uint8_t {
   kOutput,
   // An encoded SegmentList. Its file is named after its digest.
   kList,
+  // Encoded PartitionSettings. Only the archive of a market's partition has such a file.
+  kPartition,
 };
 
 // A block, or a table, which is a list of the Extents of one output's blocks in order of sequence.
@@ -86,6 +88,18 @@ struct StoredSegment {
 struct PartitionSettings {
   std::uint64_t partition = 0;
   std::uint64_t hash_partition_count = 1;
+
+  bool operator==(const PartitionSettings&) const = default;
+};
+
+// What the engine tells the replica that archives its output.
+struct ArchivingState {
+  // The directory has all output up to this index that a peer or a replay can supply.
+  std::uint64_t settled_index = 0;
+  // Of that output, it may lack some up to this index.
+  std::uint64_t last_missing_index = 0;
+  // Retention waits until the output up to this index is archived.
+  std::uint64_t expired_index = 0;
 };
 
 // What a directory holds. A file that it does not list is used only if its digest is certified.
@@ -102,6 +116,7 @@ struct Manifest {
   std::vector<StoredSegment> segments;
   // For an offline replay, which has no cluster.toml.
   PartitionSettings partition_settings;
+  ArchivingState archiving;
 };
 
 [[nodiscard]] std::string_view get_extension(FileKind kind);

@@ -78,6 +78,8 @@ fetch::ReadResult ObjectServer::read_object(const fetch::ObjectName& name, std::
                        output);
     case FileKind::kList:
       return read_file({get_list_path(directory, name.digest), O_RDONLY}, offset, output);
+    case FileKind::kPartition:
+      break;
   }
   return {};
 }

@@ -9,5 +9,8 @@ namespace slotlog::engine {
 // shares that volume and needs the remaining space. `reserve_bytes` is disk_reserve_bytes.
 void check_replica_reserve(const std::filesystem::path& engine_directory,
                            std::uint64_t reserve_bytes);
+// The same before the write of a snapshot, which may use more, because it lets the replica trim.
+void check_reserve_for_snapshot(const std::filesystem::path& engine_directory,
+                                std::uint64_t reserve_bytes, std::uint64_t snapshot_size);
 
 }  // namespace slotlog::engine

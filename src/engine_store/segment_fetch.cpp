@@ -1,5 +1,7 @@
 #include "engine_store/segment_fetch.h"
 
+#include <set>
+
 #include "base/whole_file.h"
 #include "engine_store/object_server.h"
 
@@ -37,6 +39,7 @@ std::size_t SegmentFetch::poll_fetch() {
     ++work_count;
   }
   if (has_ended_) {
+    if (!deferred_pages_.empty()) missing_extent_ = deferred_pages_.begin()->second.extent;
     file_.sync_data();
     sync_path(file_.get_path().parent_path());
   }
@@ -67,7 +70,7 @@ void SegmentFetch::finish_request(const Request& request) {
   ByteVector bytes;
   if (request.download->get_outcome() == fetch::Outcome::kVerified) {
     bytes = request.download->take_bytes();
-    write_extent(request.part.extent.offset, bytes);
+    write_extent(request.part.extent, bytes);
     has_written_ = true;
   } else {
     missing_extent_ = request.part.extent;
@@ -76,19 +79,45 @@ void SegmentFetch::finish_request(const Request& request) {
 }
 
 // A write to part of a page would fail at a bad sector.
-void SegmentFetch::write_extent(std::uint64_t offset, ByteSpan bytes) const {
+void SegmentFetch::write_extent(const Extent& extent, ByteSpan bytes) {
+  const std::uint64_t offset = extent.offset;
   const std::uint64_t first_offset = storage::align_down(offset, kDirectIoAlignment);
   ByteVector pages(storage::align_up(offset + bytes.size(), kDirectIoAlignment) - first_offset);
-  for (const std::size_t page : {std::size_t{0}, pages.size() - kDirectIoAlignment}) {
-    static_cast<void>(
-        file_.try_read_at(first_offset + page, std::span(pages).subspan(page, kDirectIoAlignment)));
+  std::size_t start = 0;
+  std::size_t end = pages.size();
+  for (const std::size_t page : std::set{std::size_t{0}, pages.size() - kDirectIoAlignment}) {
+    if (file_.try_read_at(first_offset + page,
+                          std::span(pages).subspan(page, kDirectIoAlignment))) {
+      continue;
+    }
+    defer_page(first_offset + page, extent, bytes);
+    if (page == 0) {
+      start = kDirectIoAlignment;
+    } else {
+      end = page;
+    }
   }
   copy_bytes(bytes, pages.data() + (offset - first_offset));
-  file_.write_at(first_offset, pages);
+  file_.write_at(first_offset + start, ByteSpan(pages).subspan(start, end - start));
   // Otherwise the final sync would block the thread for the whole segment.
   if (first_offset / kMebibyte != (offset + bytes.size()) / kMebibyte) {
     file_.start_write_back(storage::align_down(first_offset, kMebibyte), kMebibyte);
   }
+}
+
+// The rest of an unreadable page may be intact, so it is replaced only once all of it is fetched.
+void SegmentFetch::defer_page(std::uint64_t page_offset, const Extent& extent, ByteSpan bytes) {
+  const std::uint64_t offset = std::max(page_offset, extent.offset);
+  const std::uint64_t end =
+      std::min(page_offset + kDirectIoAlignment, extent.offset + bytes.size());
+  DeferredPage& page = deferred_pages_[page_offset];
+  copy_bytes(bytes.subspan(offset - extent.offset, end - offset),
+             page.bytes.data() + (offset - page_offset));
+  page.fetched_size += end - offset;
+  page.extent = extent;
+  if (page.fetched_size < std::min(kDirectIoAlignment, name_.output_size - page_offset)) return;
+  file_.write_at(page_offset, page.bytes);
+  deferred_pages_.erase(page_offset);
 }
 
 }  // namespace slotlog::engine

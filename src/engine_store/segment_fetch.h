@@ -27,9 +27,18 @@ class SegmentFetch {
     std::shared_ptr<fetch::DigestDownload> download;
   };
 
+  // What has been fetched of a page that is unreadable.
+  struct DeferredPage {
+    ByteVector bytes = ByteVector(kDirectIoAlignment);
+    std::uint64_t fetched_size = 0;
+    // The latest one that it has a part of.
+    Extent extent;
+  };
+
   void check_part(const SegmentScan::Part& part);
   void finish_request(const Request& request);
-  void write_extent(std::uint64_t offset, ByteSpan bytes) const;
+  void write_extent(const Extent& extent, ByteSpan bytes);
+  void defer_page(std::uint64_t page_offset, const Extent& extent, ByteSpan bytes);
 
   ObjectClient* client_;
   SegmentName name_;
@@ -37,6 +46,8 @@ class SegmentFetch {
   bool is_file_new_ = file_.get_size() == 0;
   SegmentScan scan_;
   std::deque<Request> requests_;
+  // By offset.
+  std::map<std::uint64_t, DeferredPage> deferred_pages_;
   std::optional<Extent> missing_extent_;
   bool has_written_ = false;
   bool has_ended_ = false;

@@ -18,6 +18,13 @@ std::optional<SegmentIndex> read_listed_index(const std::filesystem::path& direc
 
 }  // namespace
 
+StoredOutput::StoredOutput(std::span<const WrittenSegment> segments) {
+  for (const auto& [index, path] : segments) {
+    paths_[index.name.first_index] = path;
+    add_index(std::make_shared<SegmentIndex>(index));
+  }
+}
+
 void StoredOutput::add_index(std::shared_ptr<const SegmentIndex> index) {
   const std::lock_guard lock(mutex_);
   const std::uint64_t first_index = index->name.first_index;
@@ -72,7 +79,8 @@ std::optional<StoredOutput::BlockRead> StoredOutput::read_block(OutputId output_
     if (const auto found = states_.find(segment); found != states_.end()) state = found->second;
   }
   if (!extent) return std::nullopt;
-  const std::filesystem::path path = get_file_path(directory_, FileKind::kOutput, segment);
+  const std::filesystem::path path =
+      paths_.empty() ? get_file_path(directory_, FileKind::kOutput, segment) : paths_.at(segment);
   if (cache.table != extent->object) {
     const std::optional<ByteVector> table = read_object(path, extent->offset, extent->object);
     if (!table)
@@ -87,20 +95,36 @@ std::optional<StoredOutput::BlockRead> StoredOutput::read_block(OutputId output_
                    state};
 }
 
-MessageReader::MessageReader(const std::filesystem::path& directory) : output_(directory) {
+ListedFiles list_directory_files(const std::filesystem::path& directory) {
   const std::optional<Manifest> manifest = read_manifest(directory);
   if (!manifest) {
     throw InputError(fmt::format("{} is missing or lists no engine files",
                                  storage::get_manifest_path(directory).string()));
   }
-  cluster_ = manifest->cluster;
-  for (const StoredSegment& segment : manifest->segments) {
-    if (std::optional<SegmentIndex> index = read_listed_index(directory, segment.name)) {
-      for (const Extent& table : index->tables) {
-        sequences_.try_emplace(table.output_id, table.first_sequence, 0).first->second.second =
-            table.end_sequence;
-      }
-      output_.add_index(std::make_shared<SegmentIndex>(std::move(*index)));
+  ListedFiles files{manifest->cluster, manifest->partition_settings};
+  for (const StoredSnapshot& snapshot : manifest->snapshots) {
+    if (!snapshot.is_complete) continue;
+    files.snapshots.push_back(
+        {snapshot.digest, get_file_path(directory, FileKind::kSnapshot, snapshot.get_index())});
+  }
+  if (!manifest->segments.empty())
+    files.first_complete_index = manifest->segments[0].name.first_index;
+  for (const auto& [name, is_complete] : manifest->segments) {
+    if (std::optional<SegmentIndex> index = read_listed_index(directory, name)) {
+      files.segments.push_back(
+          {std::move(*index), get_file_path(directory, FileKind::kOutput, name.first_index)});
+    } else {
+      files.first_complete_index = name.last_index + 1;
+    }
+  }
+  return files;
+}
+
+MessageReader::MessageReader(const ListedFiles& files) : output_(files.segments) {
+  for (const WrittenSegment& segment : files.segments) {
+    for (const Extent& table : segment.index.tables) {
+      sequences_.try_emplace(table.output_id, table.first_sequence, 0).first->second.second =
+          table.end_sequence;
     }
   }
 }

@@ -38,6 +38,8 @@ class StoredOutput {
 
   // It starts without segments.
   explicit StoredOutput(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  // For files in any location.
+  explicit StoredOutput(std::span<const WrittenSegment> segments);
 
   void add_index(std::shared_ptr<const SegmentIndex> index);
   void remove_index(std::uint64_t first_index);
@@ -56,6 +58,8 @@ class StoredOutput {
 
  private:
   std::filesystem::path directory_;
+  // By first index, the kOutput files that are not in `directory_`.
+  std::map<std::uint64_t, std::filesystem::path> paths_;
   mutable std::mutex mutex_;
   // Both are by first index. The second omits State::kComplete.
   std::map<std::uint64_t, std::shared_ptr<const SegmentIndex>> indexes_;
@@ -63,14 +67,35 @@ class StoredOutput {
   std::atomic<bool> awaits_index_ = false;
 };
 
-// Reads the messages of a directory that no process changes.
+// The snapshots and the output that a directory or an archive holds. Both are in ascending order.
+struct ListedFiles {
+  struct Snapshot {
+    protocol::EngineDigest digest;
+    std::filesystem::path path;
+  };
+
+  // With the generation in which they were last written.
+  protocol::ClusterId cluster;
+  PartitionSettings partition_settings;
+  std::vector<Snapshot> snapshots;
+  std::vector<WrittenSegment> segments;
+  // No segment is missing from this entry to the end of the last one.
+  std::uint64_t first_complete_index = 0;
+  // An AdminAction::kAcceptBuild has made the files void from this entry on.
+  std::uint64_t first_void_index = UINT64_MAX;
+  // Of an archive, which has no file with the last legacy index.
+  protocol::EngineLedger ledger;
+};
+
+// Throws InputError if `directory` has no valid manifest.
+[[nodiscard]] ListedFiles list_directory_files(const std::filesystem::path& directory);
+
+// Reads the messages of files that no process changes.
 class MessageReader {
  public:
-  // Throws InputError if `directory` has no valid manifest.
-  explicit MessageReader(const std::filesystem::path& directory);
-
-  // With the generation in which the directory's writer last started.
-  [[nodiscard]] const protocol::ClusterId& get_cluster() const { return cluster_; }
+  explicit MessageReader(const ListedFiles& files);
+  explicit MessageReader(const std::filesystem::path& directory)
+      : MessageReader(list_directory_files(directory)) {}
 
   // Nothing if that message is not stored or is damaged. The result is valid until the next call
   // for `output_id`. Ascending sequences read each block once.
@@ -86,7 +111,6 @@ class MessageReader {
     std::vector<protocol::OutputRecord> records;
   };
 
-  protocol::ClusterId cluster_;
   StoredOutput output_;
   std::map<OutputId, std::pair<std::uint64_t, std::uint64_t>> sequences_;
   std::map<OutputId, Position> positions_;

@@ -83,6 +83,7 @@ class ReplicaStorage::Components {
         backfiller(options, catalog, trimmer, disk, fetcher),
         transfer(options, catalog, tables, disk, trimmer.get_policy()) {
     load_checkpoints();
+    for (const SegmentId id : links.find_damaged_segments()) catalog.mark_damaged(id);
     if (files.shutdown_record) restore_uncommitted_batches(*files.shutdown_record, store);
     // After the restore, because the buffer refuses batches while the disk is full.
     check_disk_space();
@@ -250,6 +251,10 @@ bool ReplicaStorage::poll_maintenance(MonotonicTime now, bool defers_backfill) {
 }
 
 bool ReplicaStorage::is_archiving() const { return components_->trimmer.has_archive_command(); }
+
+void ReplicaStorage::observe_log(const protocol::SessionTable& table) {
+  components_->trimmer.observe_log(table);
+}
 
 void ReplicaStorage::close_day(protocol::LogIndex index, protocol::LogIndex build_index) {
   components_->trimmer.set_build_index(build_index);

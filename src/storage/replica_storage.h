@@ -77,6 +77,8 @@ class ReplicaStorage {
   // Maintenance thread. Whether archive_command is running. Only poll_maintenance() notices its
   // end.
   [[nodiscard]] bool is_archiving() const;
+  // Maintenance thread. Precedes each close_day(), and tells the archive of the closes in `table`.
+  void observe_log(const protocol::SessionTable& table);
   // Once the committed entry `index` is durable, closes its segment and archives up to there.
   // `build_index` is that of ArchiveRecord::set_build_index().
   void close_day(protocol::LogIndex index, protocol::LogIndex build_index = {});

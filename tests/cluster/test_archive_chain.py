@@ -221,6 +221,18 @@ def test_an_archive_yields_no_void_entry(cluster: Cluster, tmp_path: Path,
     assert json.loads(cluster.read_output("verify-export", extract))["order_count"] == 0
 
 
+def test_readers_skip_void_files_that_have_more_batches(cluster: Cluster, tmp_path: Path) -> None:
+    archive = tmp_path / "archive"
+    archive_void_orders(cluster, archive, unbatched_order_count=150)
+    cluster.start_nodes(*NODES)
+    cluster.wait_for_full_view()
+    cluster.commit_orders(1)
+    cluster.read_output("close-day")
+    copy_with_unique_names(list_segments(cluster, "replica-0"), archive, salt=1)
+    assert read_entries(cluster, "--archive", archive) == cluster.read_log(0)
+    cluster.read_output("verify", "--archive", archive)
+
+
 @pytest.mark.parametrize("round_count, is_disputed",
                          [(0, False), (2, False), (12, False), (0, True)])
 def test_a_restored_replica_serves_no_void_entry(cluster: Cluster, tmp_path: Path,

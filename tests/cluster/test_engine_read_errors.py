@@ -10,11 +10,11 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import NODES, REPLICA_IDS, Cluster
-from harness.exchange import Exchange
+from harness.exchange import Exchange, read_driver_results
 from harness.record import read_lines, read_output_messages, read_record
 from harness.released_data import extract_fixture, start_recording_engines
 from harness.storage import make_fault_prefix
-from harness.waiting import wait_until
+from harness.waiting import TIMEOUT_SECONDS, wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
 
@@ -52,6 +52,24 @@ def test_unreadable_snapshots_are_kept_and_read_again(cluster: Cluster, tmp_path
         exchange.wait_for_value("damaged_snapshots", 1, *REPLICA_IDS)
         assert all(path.exists() for path in paths)
     exchange.wait_for_value("restored_index", int(paths[0].stem), *REPLICA_IDS)
+
+
+def test_repair_overwrites_no_unreadable_block_with_zeros(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.start()
+    exchange = Exchange(cluster)
+    exchange.start_engines(*REPLICA_IDS)
+    read_driver_results(exchange.start_driver("--firms", 2, "--rate", 2000, "--duration", 0.2))
+    cluster.read_output("snapshot")
+    exchange.wait_for_value("snapshot_index", 1, *REPLICA_IDS)
+    exchange.stop_engines(0)
+    path = min(exchange.get_directory(0).glob("output/*.output"))
+    contents, write_time = path.read_bytes(), path.stat().st_mtime_ns
+    with fail_reads(cluster, [path], tmp_path / "links"):
+        exchange.start_engines(0)
+        wait_until(lambda: path.stat().st_mtime_ns != write_time, "engine 0 rewrites the file")
+        cluster.read_output("wait-healthy", "--timeout", TIMEOUT_SECONDS)
+        exchange.stop_engines(0)
+    assert path.read_bytes() == contents
 
 
 @pytest.mark.parametrize("pattern", ["output/*.output", "output/*.index", "snapshots/*.snapshot"])

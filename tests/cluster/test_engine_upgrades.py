@@ -296,6 +296,10 @@ def test_acceptance_voids_an_uncertified_snapshot(exchange: Exchange, has_certif
     if not is_waiting:
         exchange.stop_engines("stop", [0])
     exchange.log_command("accept-build", build_hash)
+    result = exchange.cluster.run_command("tail", "--output", "--firm", 0, "--archive",
+                                          exchange.cluster.directory / "replica-2")
+    assert result.returncode == 1 and "accept-build" in result.stderr
+    assert len(result.stdout.splitlines()) == int(has_certificate)
     exchange.start_engines(new_build, [1] if is_waiting else [0, 1])
     exchange.check_output("a", "changed", "b")
 

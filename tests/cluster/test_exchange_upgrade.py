@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import NODES, REPLICA_IDS, Cluster
+from harness.engines import wait_for_states
 from harness.exchange import Exchange
 from harness.ouch import format_enter_order
 from harness.released_data import extract_fixture
@@ -162,9 +163,15 @@ def test_restarted_engines_keep_a_stated_legacy_index(cluster: Cluster) -> None:
     assert read_firm_output(exchange) == delivered
 
 
-def close_day_and_wipe_engines(exchange: Exchange) -> None:
+def close_day_and_wipe_engines(exchange: Exchange, has_single_copy: bool = False) -> None:
+    """With `has_single_copy`, only engine 2 has the early output, and must report that."""
     exchange.start_engines(*REPLICA_IDS)
-    exchange.cluster.wait_until_healthy()
+    if has_single_copy:
+        wait_until(lambda: "engine-2: no other engine has" in exchange.cluster.run_command(
+            "wait-healthy", "--timeout", 0.5).stderr, "wait-healthy names the only copy")
+        wait_for_states(exchange.cluster, "running", "running", "lagging")
+    else:
+        exchange.cluster.wait_until_healthy()
     exchange.cluster.read_output("close-day")
     exchange.stop_engines(*REPLICA_IDS)
     for engine_id in REPLICA_IDS:
@@ -180,7 +187,7 @@ def test_engines_without_early_output_do_not_outvote_the_third(cluster: Cluster,
     delete_output(exchange, 0, 1)
     if is_third_lying:
         store_legacy_index(exchange, 2, 0)
-    close_day_and_wipe_engines(exchange)
+    close_day_and_wipe_engines(exchange, has_single_copy=True)
     assert_engines_wait(exchange, *REPLICA_IDS)
     for engine_id in REPLICA_IDS:
         store_legacy_index(exchange, engine_id, 20)
@@ -197,7 +204,7 @@ def test_wiped_engines_keep_uncertified_output_if_one_replays_first(cluster: Clu
     delivered = start_upgraded_cluster(cluster, "0.3.0-after-snapshot")
     exchange = Exchange(cluster)
     delete_output(exchange, 0, 1)
-    close_day_and_wipe_engines(exchange)
+    close_day_and_wipe_engines(exchange, has_single_copy=True)
     assert_engines_wait(exchange, *REPLICA_IDS)
     for engine_id in REPLICA_IDS:
         store_legacy_index(exchange, engine_id, 20)

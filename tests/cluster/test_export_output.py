@@ -1,15 +1,18 @@
 """The engines' output in an extract."""
 
 import json
+import shutil
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from harness.audit import format_range
+from harness.audit import SMALL_SEGMENTS, assert_failure, format_range
 from harness.cluster import REPLICA_IDS, Cluster
+from harness.engines import wait_for_states
 from harness.exchange import Exchange
 from harness.ouch import format_enter_order
+from harness.waiting import wait_until
 from test_export import export_orders, verify_extract
 from test_market_data import read_messages
 
@@ -70,6 +73,61 @@ def test_extract_has_the_signed_output_of_its_range(cluster: Cluster, tmp_path: 
     result = cluster.run_command("export", "--firm", 1, "--output", path, "--timeout", 2)
     assert result.returncode == 1 and "--orders-only" in result.stderr
     assert "output_count" not in export_orders(cluster, path, "--firm", 1, "--orders-only")
+
+
+def test_extract_of_a_trimmed_log_has_no_output_before_its_orders(cluster: Cluster,
+                                                                  tmp_path: Path) -> None:
+    cluster.start(retention_bytes=512 << 10, **SMALL_SEGMENTS)
+    Exchange(cluster, "--snapshot-interval", 2000).start_engines(*REPLICA_IDS)
+    submitter = cluster.start_submitter(firm=1)
+    submitter.send_payloads([format_enter_order(token) for token in range(20000)])
+    submitter.wait_for_outcomes()
+    wait_until(lambda: all(cluster.get_replica_status(replica_id)["first_index"] > 1000
+                           for replica_id in REPLICA_IDS), "each replica has trimmed its log")
+    path = tmp_path / "extract.jsonl"
+    export_orders(cluster, path, "--firm", 1)
+    assert read_output(path)[0][1] == json.loads(path.read_text().splitlines()[0])["index"]
+
+
+def test_extract_with_void_output_does_not_verify(cluster: Cluster, tmp_path: Path) -> None:
+    exchange = start_exchange(cluster)
+    paths = [tmp_path / "certified.jsonl", tmp_path / "void.jsonl"]
+    enter_orders(cluster, range(2))
+    export_orders(cluster, paths[0], "--firm", 1)
+    cluster.read_output("snapshot")
+    enter_orders(cluster, range(2, 4))
+    export_orders(cluster, paths[1], "--firm", 1)
+    exchange.stop_engines(*REPLICA_IDS)
+    wait_for_states(cluster, *["unreachable"] * 3)
+    assert json.loads(cluster.read_output("accept-build", "ab" * 32))["output_generation"] == 1
+    cluster.read_output("verify-export", paths[0])
+    assert_failure(cluster.run_command("verify-export", paths[1]), 1, "accept-build")
+
+
+def test_engines_sign_no_range_with_a_gap_above_their_trimmed_output(cluster: Cluster,
+                                                                     tmp_path: Path) -> None:
+    exchange = start_exchange(cluster, "--output-retention", 1)
+    directories = [exchange.get_directory(engine_id) for engine_id in (0, 1)]
+    enter_orders(cluster, range(2))
+    cluster.read_output("close-day")
+    exchange.stop_engines(0, 1)
+    backups = [shutil.copytree(directory, tmp_path / directory.parent.name,
+                               ignore=shutil.ignore_patterns("served-mark"))
+               for directory in directories]
+    exchange.start_engines(0, 1)
+    times = []
+    for token in range(2, 6):
+        times += enter_orders(cluster, range(token, token + 1))
+        cluster.read_output("snapshot")
+    exchange.wait_for_equal_states(*REPLICA_IDS)
+    exchange.stop_engines(*REPLICA_IDS)
+    for backup, directory in zip(backups, directories, strict=True):
+        shutil.rmtree(directory)
+        shutil.copytree(backup, directory)
+    exchange.start_engines(*REPLICA_IDS)
+    wait_for_states(cluster, *["running"] * 3)
+    assert_failure(cluster.run_command("export", "--firm", 1, "--output", tmp_path / "extract",
+                                       *format_range(times[0], times[-1])), 1, "lacks some")
 
 
 def test_engines_sign_no_range_whose_output_they_have_trimmed(cluster: Cluster,

@@ -126,6 +126,20 @@ def test_close_day_does_not_count_an_archive_that_lacks_part_of_the_day(cluster:
     assert (result["archived"], result["replicas"]) == (True, [0, 1, 2])
 
 
+def test_replica_that_lost_its_disk_confirms_the_latest_whole_day(cluster: Cluster,
+                                                                  tmp_path: Path) -> None:
+    cluster.start(retention_bytes=1 << 20, archive_command=create_archives(tmp_path),
+                  **SMALL_SEGMENTS)
+    commit_until_trimmed(cluster, 1000)
+    first_index = close_day(cluster)["index"] + 1
+    cluster.commit_orders(10)
+    close_day(cluster)
+    replace_disk(cluster, "replica-0")
+    wait_until(lambda: cluster.get_replica_status(0)["closed_day_first_index"] == first_index,
+               "replica 0 knows where the day began")
+    wait_until(lambda: 0 in close_day(cluster)["replicas"], "it confirms the day")
+
+
 def test_close_day_waits_for_an_engine_that_one_of_two_replicas_reports(cluster: Cluster) -> None:
     cluster.start()
     start_engine(cluster, 0)

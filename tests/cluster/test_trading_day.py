@@ -149,12 +149,12 @@ def test_slow_archive_gets_the_snapshot_of_the_close(cluster: Cluster, tmp_path:
     trade_for_a_day(gateway)
     command = cluster.start_command("close-day")
     directories = [exchange.get_directory(engine_id) for engine_id in REPLICA_IDS]
-    wait_until(lambda: all((directory / "archiving/close").exists() for directory in directories),
+    wait_until(lambda: all(any(directory.glob("archiving/*.close")) for directory in directories),
                "the replicas have linked the close's snapshot")
     command.kill()
     for _ in range(3):
         cluster.read_output("snapshot")
-    wait_until(lambda: all((directory / "archiving/close").stat().st_nlink == 1
+    wait_until(lambda: all(next(directory.glob("archiving/*.close")).stat().st_nlink == 1
                            for directory in directories), "the engines have deleted that snapshot")
     gate.touch()
     result = close_day(cluster, "--wait")

@@ -104,6 +104,7 @@ std::size_t MaintenanceStage::run_pass(MonotonicTime now) {
     channels_->registry.publish_order_progress(checkpointer_.get_table());
     const protocol::SessionTable& table = checkpointer_.get_table();
     const protocol::LogIndex close_index = checkpointer_.get_day().previous_close_index;
+    storage_->observe_log(table);
     storage_->close_day(close_index,
                         table.get_last_order_index() <= close_index
                             ? engine::find_build_index(table.get_registry().get_engine_ledger())

@@ -140,6 +140,8 @@ Json make_day_json(const StatusReport& report) {
           {"sealed_index", get_value(retention.sealed_index)},
           {"archived_first_index", archived ? Json(get_value(archived->first)) : Json()},
           {"archived_index", archived ? Json(get_value(archived->last)) : Json()},
+          {"archived_engine_first_index",
+           archived ? Json(get_value(retention.archived_engine_first_index)) : Json()},
           {"archived_output_index",
            archived ? Json(get_value(retention.archived_output_index)) : Json()},
           {"archived_snapshot_index",
@@ -159,6 +161,7 @@ Json make_rules_json(const protocol::Registry& registry, const protocol::EngineL
   if (const auto& voids = registry.get_void_output(); !voids.empty()) {
     json["build_acceptance_index"] = get_value(voids.rbegin()->first);
     json["first_void_output_index"] = get_value(voids.rbegin()->second);
+    json["output_generation"] = voids.size();
   }
   return json;
 }

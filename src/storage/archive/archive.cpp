@@ -224,6 +224,10 @@ void Archive::visit_batches(LogIndex index, const BatchVisitor& visitor) {
       index = parent.next_index;
     }
   }
+  check_end();
+}
+
+void Archive::check_end() const {
   if (!end_damage_.empty()) throw std::runtime_error(end_damage_);
 }
 

@@ -55,6 +55,9 @@ class Archive {
   using BatchVisitor = std::function<bool(const protocol::DigestedBatch&)>;
   void visit_batches(protocol::LogIndex index, const BatchVisitor& visitor);
 
+  // Throws std::runtime_error if entries after get_tip() are damaged or missing.
+  void check_end() const;
+
   // For a missing or damaged entry, an upper bound: the first timestamp of a later segment.
   [[nodiscard]] std::uint64_t read_timestamp(protocol::LogIndex index);
   [[nodiscard]] std::optional<protocol::LogTip> read_tip(std::uint64_t batch_number);

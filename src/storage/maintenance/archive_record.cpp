@@ -20,6 +20,29 @@ ArchivedRange make_range(const Interval& interval) {
   return {LogIndex{icl::first(interval)}, LogIndex{icl::last(interval)}};
 }
 
+struct ArchiveRecordOfFormat3 {
+  protocol::ClusterId cluster;
+  ArchivedRange closed_day;
+  LogIndex day_start_index{};
+  LogIndex output_index{};
+  LogIndex snapshot_index{};
+  LogIndex certificate_index{};
+  ByteSpan ranges;
+};
+
+StoredArchiveRecord decode_record(ByteSpan bytes) {
+  if (get_envelope_version(bytes) > 3) {
+    return decode_envelope<StoredArchiveRecord>(EnvelopeType::kArchiveRecord, bytes).value();
+  }
+  const auto old =
+      decode_envelope<ArchiveRecordOfFormat3>(EnvelopeType::kArchiveRecord, bytes).value();
+  return {old.cluster,
+          old.closed_day,
+          old.day_start_index,
+          {old.output_index, old.snapshot_index, old.certificate_index, LogIndex{}},
+          old.ranges};
+}
+
 }  // namespace
 
 std::filesystem::path get_archive_record_path(const std::filesystem::path& data_directory) {
@@ -39,8 +62,7 @@ ArchiveRecord::ArchiveRecord(const Options& options, LogIndex first_index)
   // A reader may precede the migration at the replica's first start.
   if (!get_envelope_body(EnvelopeType::kArchiveRecord, bytes) || get_envelope_version(bytes) < 3)
     return;
-  const auto record =
-      decode_envelope<StoredArchiveRecord>(EnvelopeType::kArchiveRecord, bytes).value();
+  const StoredArchiveRecord record = decode_record(bytes);
   protocol::visit_list<ArchivedRange>(
       record.ranges, [&](const ArchivedRange& range) { indexes_.add(make_interval(range)); });
   const LogIndex void_index = find_first_replaced_index(options, record.cluster);
@@ -49,8 +71,18 @@ ArchiveRecord::ArchiveRecord(const Options& options, LogIndex first_index)
     if (index < void_index) add_close_index(index);
   }
   day_start_index_ = std::min(record.day_start_index, void_index);
-  if (record.engine.certificate_index < void_index) engine_ = record.engine;
-  engine_.output_index = std::min(record.engine.output_index, LogIndex{get_value(void_index) - 1});
+  const LogIndex last_valid_index{get_value(void_index) - 1};
+  engine_ = record.engine;
+  engine_.output_index = std::min(engine_.output_index, last_valid_index);
+  engine_.first_index = std::min(engine_.first_index, void_index);
+  if (engine_.certificate_index >= void_index) {
+    // The close of that snapshot needs one again.
+    engine_.snapshot_index =
+        engine_.snapshot_index < record.closed_day.last
+            ? LogIndex{}
+            : std::min(LogIndex{get_value(record.closed_day.first) - 1}, last_valid_index);
+    engine_.certificate_index = {};
+  }
   has_unlisted_recovery_ &= record.cluster != options.owner.cluster;
   // A retained entry may be archived only in a file that also has void ones.
   if (record.cluster != options.owner.cluster) {

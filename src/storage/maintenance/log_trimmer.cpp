@@ -41,8 +41,20 @@ void LogTrimmer::update_limit() {
   status_.limit = limit;
 }
 
+void LogTrimmer::observe_log(const protocol::SessionTable& table) {
+  if (options_->retention.engine_files) options_->retention.engine_files->observe_log(table);
+  // A replica that catches up may see several closes at once. The previous one bounds the day.
+  const protocol::Registry& registry = table.get_registry();
+  const auto& closes = registry.get_history().closes;
+  const auto previous = closes.find(registry.get_day().number - 2);
+  if (previous != closes.end() &&
+      previous->second.index < catalog_->get_durable_point().tip.next_index) {
+    record_.add_close_index(previous->second.index);
+  }
+}
+
 bool LogTrimmer::poll_retention(MonotonicTime now) {
-  archiver_.keep_engine_snapshot(now);
+  archiver_.keep_engine_snapshots(now);
   if (now < due_time_) return false;
   bool is_checking = false;
   try {
@@ -136,8 +148,10 @@ void LogTrimmer::publish_status() {
   status_.segment_bytes = policy_.get_byte_count();
   status_.sealed_index = protocol::LogIndex{get_value(open_segment.first_index) - 1};
   status_.archived_range = archived_range;
+  status_.archived_engine_first_index = record_.get_engine_state().first_index;
   status_.archived_output_index = record_.get_engine_state().output_index;
-  if (archived_range && archived_range->last >= record_.get_engine_state().certificate_index) {
+  if (archived_range && status_.archived_engine_first_index != protocol::LogIndex{} &&
+      archived_range->last >= record_.get_engine_state().certificate_index) {
     status_.archived_snapshot_index = record_.get_engine_state().snapshot_index;
   }
   status_.closed_day_first_index = record_.get_closed_day_first_index();

@@ -22,6 +22,8 @@ struct RetentionStatus {
   // Of the engine. A snapshot counts once the archive also has the entry that certifies it.
   protocol::LogIndex archived_output_index{};
   protocol::LogIndex archived_snapshot_index{};
+  // See ArchivedEngineState::first_index.
+  protocol::LogIndex archived_engine_first_index{1};
   // See ArchiveRecord::get_closed_day_first_index().
   protocol::LogIndex closed_day_first_index{1};
   // Since the start.
@@ -41,6 +43,8 @@ class LogTrimmer {
   // Blocks on the disk, but not on archive_command. Returns whether more work is due at once.
   bool poll_retention(MonotonicTime now);
   [[nodiscard]] bool has_archive_command() const { return archiver_.has_command(); }
+  // Precedes set_close_index() for the latest close in `table`.
+  void observe_log(const protocol::SessionTable& table);
   // The last entry of the latest closed trading day.
   void set_close_index(protocol::LogIndex index) { record_.add_close_index(index); }
   void set_build_index(protocol::LogIndex index) { record_.set_build_index(index); }

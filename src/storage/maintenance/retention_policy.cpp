@@ -12,6 +12,10 @@ using namespace std::chrono_literals;
 // Covers a peer's restart after it has downloaded a checkpoint.
 constexpr Duration kPeerHoldDuration = 5s;
 constexpr Duration kRepairHoldDuration = 30s;
+// Covers the download of one segment.
+constexpr Duration kPeerBackfillHoldDuration = 10s;
+// Longer than a weekend with a holiday.
+constexpr std::chrono::days kMaxCountedInterval{4};
 // Bounds the space that a faulty peer can keep in use: about 30 s of the log at full load.
 constexpr std::uint64_t kMaxHeldBytes = std::uint64_t{8} << 30;
 
@@ -46,6 +50,7 @@ void RetentionPolicy::list_all_segments(MonotonicTime now) {
     const auto known = std::ranges::lower_bound(segments_, segment.end, {}, &ClosedSegment::end);
     const bool is_known = known != segments_.end() && known->end == segment.end;
     if (is_known) segment.list_time = known->list_time;
+    if (is_known && known->id == segment.id) segment.close_time = known->close_time;
     segment.was_closed_earlier = !is_known || known->was_closed_earlier;
     byte_count_ += segment.size;
   }
@@ -86,14 +91,32 @@ std::optional<WallTime> RetentionPolicy::read_close_time(const ClosedSegment& se
   return close_time;
 }
 
-bool RetentionPolicy::is_beyond_age(ClosedSegment& segment, MonotonicTime now) const {
-  const std::chrono::seconds max_age = options_->retention.max_age;
-  if (max_age.count() == 0) return false;
-  if (now - segment.list_time > max_age) return true;
+const std::optional<WallTime>& RetentionPolicy::load_close_time(ClosedSegment& segment) const {
   if (segment.was_closed_earlier && !segment.close_time) {
     segment.close_time = read_close_time(segment);
   }
-  return segment.close_time && clock_.get_age(*segment.close_time, now) > max_age;
+  return segment.close_time;
+}
+
+// A clock that stays ahead looks like a long interval in which no segment was closed, so such an
+// interval does not count.
+bool RetentionPolicy::is_beyond_age(std::size_t number, MonotonicTime now) {
+  const std::chrono::seconds max_age = options_->retention.max_age;
+  if (max_age.count() == 0) return false;
+  const Duration listed_duration = now - segments_[number].list_time;
+  if (listed_duration > max_age) return true;
+  std::optional<WallTime> time = load_close_time(segments_[number]);
+  if (!time || clock_.get_age(*time, now) <= max_age) return false;
+  const Duration max_interval = std::min<std::chrono::seconds>(2 * max_age, kMaxCountedInterval);
+  Duration age{};
+  while (++number < segments_.size() && age <= max_age) {
+    const std::optional<WallTime>& next_time = load_close_time(segments_[number]);
+    if (next_time <= time) continue;
+    if (*next_time - *time <= max_interval) age += *next_time - *time;
+    time = next_time;
+  }
+  const Duration last_age = std::max(clock_.get_age(*time, now), Duration{});
+  return age + (last_age - listed_duration <= max_interval ? last_age : listed_duration) > max_age;
 }
 
 bool RetentionPolicy::has_log_start_expired(MonotonicTime now) const {
@@ -132,7 +155,12 @@ std::uint64_t RetentionPolicy::get_first_held_batch_number(MonotonicTime now) {
   for (const Hold& hold : peer_holds_.values) {
     if (now < hold.end_time) batch_number = std::min(batch_number, hold.batch_number);
   }
-  return has_backfill_hold_ ? catalog_->get_first_segment().first_batch_number : batch_number;
+  // A backfill fetches the oldest segments last, and its archive has no other source for them.
+  const bool has_backfilling_peer = !options_->retention.archive_command.empty() &&
+                                    now < catalog_->get_backfill_time() + kPeerBackfillHoldDuration;
+  return has_backfill_hold_ || has_backfilling_peer
+             ? catalog_->get_first_segment().first_batch_number
+             : batch_number;
 }
 
 RetentionPolicy::ExpiredSegments RetentionPolicy::find_expired_segments(
@@ -142,11 +170,11 @@ RetentionPolicy::ExpiredSegments RetentionPolicy::find_expired_segments(
   std::size_t expired_count = 0;
   std::size_t unheld_count = 0;
   std::uint64_t expired_bytes = 0;
-  for (ClosedSegment& segment : segments_) {
+  for (const ClosedSegment& segment : segments_) {
     const bool is_beyond_size =
         limits.bytes != 0 && byte_count_ - expired_bytes - segment.size >= limits.bytes;
     const bool is_trimmable = get_value(segment.next.first_index) - 1 <= get_value(last_index);
-    if (!is_trimmable || !(is_beyond_size || is_beyond_age(segment, now))) break;
+    if (!is_trimmable || !(is_beyond_size || is_beyond_age(expired_count, now))) break;
     ++expired_count;
     expired_bytes += segment.size;
     if (segment.next.first_batch_number <= first_held) ++unheld_count;

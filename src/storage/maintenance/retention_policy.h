@@ -73,7 +73,9 @@ class RetentionPolicy {
   void list_all_segments(MonotonicTime now);
   ClosedSegment read_segment(SegmentId id, SegmentId next, MonotonicTime now);
   [[nodiscard]] std::optional<WallTime> read_close_time(const ClosedSegment& segment) const;
-  bool is_beyond_age(ClosedSegment& segment, MonotonicTime now) const;
+  const std::optional<WallTime>& load_close_time(ClosedSegment& segment) const;
+  // `number` is a position in `segments_`.
+  bool is_beyond_age(std::size_t number, MonotonicTime now);
   [[nodiscard]] std::uint64_t get_first_held_batch_number(MonotonicTime now);
 
   const Options* options_;

@@ -69,28 +69,44 @@ bool SegmentArchiver::start_listing_recovery() {
   return true;
 }
 
-bool SegmentArchiver::lacks_engine_files() const {
+EngineFileSource* SegmentArchiver::get_engine_files() const {
   const RetentionOptions& retention = options_->retention;
-  return !retention.archive_command.empty() && retention.engine_files &&
-         record_->get_engine_state().snapshot_index < record_->get_close_index();
+  return retention.archive_command.empty() ? nullptr : retention.engine_files.get();
 }
 
-void SegmentArchiver::keep_engine_snapshot(MonotonicTime now) {
-  if (now < next_keep_time_ || !lacks_engine_files()) return;
+void SegmentArchiver::keep_engine_snapshots(MonotonicTime now) try {
+  if (now < next_keep_time_ || get_engine_files() == nullptr) return;
   next_keep_time_ = now + kKeepInterval;
-  options_->retention.engine_files->keep_snapshot(record_->get_close_index());
+  keep_error_ = nullptr;
+  get_engine_files()->keep_snapshots(record_->get_engine_state(), options_->first_disputed_indexes);
+} catch (const std::runtime_error&) {
+  keep_error_ = std::current_exception();
 }
 
 bool SegmentArchiver::start_archiving_engine_files() {
-  if (!lacks_engine_files()) return false;
-  std::optional<EngineFiles> files = options_->retention.engine_files->poll_files(
-      record_->get_engine_state(), record_->get_closed_day_first_index(),
-      record_->get_close_index());
+  if (get_engine_files() == nullptr) return false;
+  if (keep_error_) std::rethrow_exception(keep_error_);
+  std::optional<EngineFiles> files = get_engine_files()->poll_files(record_->get_engine_state());
   if (!files) return false;
+  if (files->paths.empty()) {
+    record_engine_state(files->state);
+    return true;
+  }
   job_ = std::make_unique<Job>();
   job_->part = make_manifest_part(*options_);
   job_->engine_files = std::move(files);
   return true;
+}
+
+void SegmentArchiver::record_engine_state(const ArchivedEngineState& state) {
+  const protocol::LogIndex first_index = record_->get_engine_state().first_index;
+  if (first_index != protocol::LogIndex{} && state.first_index > first_index) {
+    options_->report_event(fmt::format(
+        "warning: this replica's archive may lack output or the snapshot of a close before index "
+        "{}, which its engine does not have",
+        get_value(state.first_index)));
+  }
+  record_->set_engine_state(state);
 }
 
 // A running command continues, because killing it could leave a partial file in the archive.
@@ -115,7 +131,8 @@ SegmentArchiver::State SegmentArchiver::poll_archiving(MonotonicTime now) {
 SegmentArchiver::State SegmentArchiver::check_segment(MonotonicTime now) {
   SegmentScanner& scanner = *job_->scanner;
   const std::uint64_t end_offset = scanner.get_offset() + kMaxCheckedBytesPerStep;
-  while (scanner.read_next_block()) {
+  while (const std::optional<Block> block = scanner.read_next_block()) {
+    job_->checksum = extend_segment_checksum(job_->checksum, *block);
     if (scanner.get_offset() >= end_offset) return State::kChecking;
   }
   job_->is_damaged = !scanner.is_complete(job_->segment.end);
@@ -195,7 +212,7 @@ SegmentArchiver::State SegmentArchiver::finish_job() {
   const SegmentId id = job->segment.id;
   if (job->engine_files) {
     options_->retention.engine_files->release_files();
-    record_->set_engine_state(job->engine_files->state);
+    record_engine_state(job->engine_files->state);
   } else if (!job->is_damaged) {
     record_->add_range(range);
   } else if ((id < catalog_->get_first_segment() && !job->is_stale) ||
@@ -221,8 +238,10 @@ std::optional<fs::path> SegmentArchiver::write_manifest_part() const try {
 fs::path SegmentArchiver::link_segment() const {
   const SegmentId id = job_->segment.id;
   const fs::path path = catalog_->get_path(id);
-  fs::path link_path = get_link_directory(*options_) / make_unique_segment_name(path, id);
-  // The archive may have a copy from before the damage, with the same salt and last index.
+  fs::path link_path = get_link_directory(*options_) /
+                       (job_->is_damaged ? make_unique_segment_name(path, id)
+                                         : format_unique_segment_name(
+                                               id, get_range(job_->segment).last, job_->checksum));
   if (job_->is_damaged) link_path.replace_extension(".damaged.segment");
   fs::create_hard_link(path, link_path);
   return link_path;

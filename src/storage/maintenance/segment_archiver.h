@@ -27,11 +27,11 @@ class SegmentArchiver {
   void start_archiving(const ClosedSegment& segment, bool is_damaged);
   // Requires !has_job(). Starts a job without a segment if the manifest lacks a recovery.
   bool start_listing_recovery();
-  // Call it regularly, also during a job. The engine deletes the close's snapshot while the day's
-  // log is being archived, and a later snapshot would add the log up to its certificate.
-  void keep_engine_snapshot(MonotonicTime now);
-  // Requires !has_job(). Starts a job if the engine has files of a closed day that the archive
-  // lacks.
+  // Call it regularly, also during a job. The engine deletes the snapshot of a close while the
+  // log is being archived, or archive_command fails.
+  void keep_engine_snapshots(MonotonicTime now);
+  // Requires !has_job(). Starts a job if the engine has files that the archive lacks, and that are
+  // of a closed day or have expired. Returns whether more work is due at once.
   bool start_archiving_engine_files();
   // Marks a segment of the log that fails the check as damaged, and runs no command for it. After
   // an exception, as for a failed command, the job continues unless it has a
@@ -56,6 +56,8 @@ class SegmentArchiver {
     std::uint64_t input_size = 0;
     // Until the check ends.
     std::optional<SegmentScanner> scanner;
+    // Of the blocks that it has read.
+    std::uint64_t checksum = 0;
     std::optional<ArchiveProcess> process;
     MonotonicTime deadline;
 
@@ -64,7 +66,9 @@ class SegmentArchiver {
     }
   };
 
-  [[nodiscard]] bool lacks_engine_files() const;
+  // Null without an archive_command.
+  [[nodiscard]] EngineFileSource* get_engine_files() const;
+  void record_engine_state(const ArchivedEngineState& state);
   State check_segment(MonotonicTime now);
   State start_command(MonotonicTime now);
   State poll_command(MonotonicTime now);
@@ -83,6 +87,9 @@ class SegmentArchiver {
   // The damaged segments that are finished.
   std::set<SegmentId> abandoned_segments_;
   MonotonicTime next_keep_time_{};
+  // Of the latest keep_engine_snapshots(). It must not delay the log, so only the next job for the
+  // engine throws it.
+  std::exception_ptr keep_error_;
   // Ends the wait for the processes of a killed command.
   MonotonicTime lock_deadline_ = MonotonicTime::max();
 };

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <charconv>
-#include <cstring>
 
 #include "base/whole_file.h"
+#include "storage/format/checksum.h"
 #include "storage/segments/segment_reader.h"
 
 namespace slotlog::storage {
@@ -20,15 +20,29 @@ std::string format_name_prefix(SegmentId id) { return fs::path(format_segment_na
 
 }  // namespace
 
+// A file from a backup keeps its salt, and may reach the same entry in other blocks.
+std::uint64_t extend_segment_checksum(std::uint64_t checksum, const Block& block) {
+  ByteVector bytes;
+  protocol::append_value(bytes, block.header);
+  return compute_checksum(bytes, checksum);
+}
+
+std::string format_unique_segment_name(SegmentId id, protocol::LogIndex last_index,
+                                       std::uint64_t checksum) {
+  return fmt::format("{}-{:020}-{:08x}{}", format_name_prefix(id), get_value(last_index),
+                     static_cast<std::uint32_t>(checksum), kExtension);
+}
+
 std::string make_unique_segment_name(const fs::path& path, SegmentId id) {
   SegmentReader reader;
   reader.open_segment(path);
+  std::uint64_t checksum = 0;
+  for (auto block = reader.find_valid_block(0); block;
+       block = reader.find_valid_block(block->get_end_offset())) {
+    checksum = extend_segment_checksum(checksum, *block);
+  }
   const protocol::LogTip tip = reader.find_last_header().value_or(BlockHeader{}).tip;
-  // A file from a backup keeps its salt, and may reach the same index with other entries.
-  std::uint32_t digest_prefix = 0;
-  std::memcpy(&digest_prefix, tip.position.digest.data(), sizeof(digest_prefix));
-  return fmt::format("{}-{:020}-{:08x}{}", format_name_prefix(id), get_value(get_last_index(tip)),
-                     static_cast<std::uint32_t>(reader.find_salt()) ^ digest_prefix, kExtension);
+  return format_unique_segment_name(id, get_last_index(tip), checksum);
 }
 
 std::vector<ArchivedSegment> list_archived_segments(const fs::path& directory) {

@@ -16,7 +16,11 @@ struct ArchivedSegment {
   [[nodiscard]] bool has_unique_name() const { return path.filename() != format_segment_name(id); }
 };
 
-// For the closed segment `id` at `path`.
+// The suffix is a checksum of the file's valid blocks, which starts at 0.
+std::uint64_t extend_segment_checksum(std::uint64_t checksum, const Block& block);
+std::string format_unique_segment_name(SegmentId id, protocol::LogIndex last_index,
+                                       std::uint64_t checksum);
+// For the closed segment `id` at `path`, all of which it reads.
 std::string make_unique_segment_name(const std::filesystem::path& path, SegmentId id);
 
 // The segments in `directory` with either kind of name, ordered by their first batches.

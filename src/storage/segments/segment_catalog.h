@@ -1,9 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <mutex>
 #include <set>
 
+#include "base/time.h"
 #include "storage/segments/segment_format.h"
 
 namespace slotlog::storage {
@@ -50,6 +52,10 @@ class SegmentCatalog {
   void mark_damaged(SegmentId id);
   [[nodiscard]] std::vector<SegmentId> list_damaged_segments() const;
 
+  // The latest time at which a peer has asked where a retained range begins, as a backfill does.
+  [[nodiscard]] MonotonicTime get_backfill_time() const { return backfill_time_.load(); }
+  void set_backfill_time(MonotonicTime time) { backfill_time_.store(time); }
+
  private:
   std::filesystem::path data_directory_;
   mutable std::mutex mutex_;
@@ -59,6 +65,7 @@ class SegmentCatalog {
   std::set<SegmentId> damaged_segments_;
   // Oldest first. Empty until the first set_durable_point().
   std::deque<DurablePoint> durable_points_;
+  std::atomic<MonotonicTime> backfill_time_ = MonotonicTime::min();
 };
 
 // The log before the segment `id`. Nothing if that needs a header that is missing or damaged.

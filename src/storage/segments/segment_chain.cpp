@@ -173,11 +173,24 @@ bool exclude_void_suffix(SegmentFile& file, const FirstVoidIndexes& indexes) {
   return true;
 }
 
+// Whether all entries of `file` are void, and a later generation has an entry that replaced one.
+// `end_indexes` has the highest next index of each generation's files.
+bool is_replaced(const SegmentFile& file, const FirstVoidIndexes& indexes,
+                 const std::map<std::uint64_t, protocol::LogIndex>& end_indexes) {
+  const std::uint64_t generation = std::max(file.cluster.generation, file.confirming_generation);
+  const protocol::LogIndex index = find_first_void_index(indexes, generation);
+  return file.id.first_index >= index &&
+         std::any_of(end_indexes.upper_bound(generation), end_indexes.end(),
+                     [&](const auto& end) { return end.second > index; });
+}
+
+void unlink_file(SegmentFile& file) {
+  file.last_batch_number.reset();
+  file.is_selected = file.is_linked = file.is_conflicting = false;
+}
+
 void link_files(const FileList& files) {
-  for (SegmentFile* file : files) {
-    file->last_batch_number.reset();
-    file->is_selected = file->is_linked = file->is_conflicting = false;
-  }
+  for (SegmentFile* file : files) unlink_file(*file);
   const FileList selected = select_files(files);
   for (SegmentFile* file : files) classify_file(file, selected);
 }
@@ -218,7 +231,17 @@ void link_segment_files(std::span<SegmentFile> files, const FirstVoidIndexes& in
     if (file.tip) readable.push_back(&file);
   }
   link_files(readable);
-  bool has_changed = false;
+  std::map<std::uint64_t, protocol::LogIndex> end_indexes;
+  for (const SegmentFile* file : readable) {
+    protocol::LogIndex& end_index = end_indexes[file->cluster.generation];
+    end_index = std::max(end_index, file->tip->next_index);
+  }
+  // Once the file that contradicts the later generation is cut, nothing else excludes these.
+  bool has_changed = std::erase_if(readable, [&](SegmentFile* file) {
+                       if (!is_replaced(*file, indexes, end_indexes)) return false;
+                       unlink_file(*file);
+                       return true;
+                     }) != 0;
   for (SegmentFile* file : readable) has_changed |= exclude_void_suffix(*file, indexes);
   if (has_changed) link_files(readable);
 }

@@ -183,6 +183,21 @@ LinkRecorder::LinkRecorder(const Options& options, const SegmentCatalog& catalog
       fingerprints_(std::move(fingerprints)),
       unstored_count_(fingerprints_.size()) {}
 
+std::vector<SegmentId> LinkRecorder::find_damaged_segments() const {
+  std::vector<SegmentId> damaged_ids;
+  SegmentId next_id = catalog_->get_first_segment();
+  while (const std::optional<SegmentId> following_id = catalog_->find_next_segment(next_id)) {
+    const SegmentId id = std::exchange(next_id, *following_id);
+    if (fingerprints_.contains(id)) continue;
+    const SegmentEnds next = read_segment_ends(options_->data_directory, next_id);
+    const Link link = check_link(*options_, read_segment_ends(options_->data_directory, id), &next);
+    // A damaged first header of `next` shows nothing about its predecessor.
+    if (link == Link::kGap || (link == Link::kDamaged && next.first_header))
+      damaged_ids.push_back(id);
+  }
+  return damaged_ids;
+}
+
 void LinkRecorder::poll_links() try {
   check_next_link();
   if (unstored_count_ < std::max(kMinUnstoredCount, fingerprints_.size() / 64)) return;

@@ -29,6 +29,9 @@ class LinkRecorder {
   LinkRecorder(const Options& options, const SegmentCatalog& catalog,
                LinkFingerprints fingerprints);
 
+  // For the start: the closed segments that end before the next one begins. The scrubber may take
+  // hours to reach them.
+  [[nodiscard]] std::vector<SegmentId> find_damaged_segments() const;
   // Checks at most one link, and stores the list once enough of it is new. Ignores I/O errors,
   // which only leave more checks to the next start.
   void poll_links();

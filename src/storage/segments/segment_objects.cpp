@@ -37,6 +37,7 @@ ReadResult SegmentObjects::read_object(const fetch::ObjectName& name, std::uint6
 ReadResult SegmentObjects::read_range_begin(std::uint64_t last_batch_number, std::uint64_t offset,
                                             MutableByteSpan output) const {
   if (catalog_->is_trimmed({last_batch_number})) return {.is_last = true};
+  catalog_->set_backfill_time(MonotonicTime::clock::now());
   SegmentReader reader;
   reader.open_segment(catalog_->get_path(catalog_->find_segment({last_batch_number})));
   ReadResult result;

@@ -228,7 +228,7 @@ TEST_F(DurabilityTest, ReplayingEnginesServeNoStream) {
 
 TEST_F(DurabilityTest, AnEngineWithoutACommittedIndexLags) {
   hosts_[0].first_index = 50;
-  hosts_[0].reports_first_index = true;
+  hosts_[0].reads_other_replicas = true;
   hosts_[0].answers_progress_queries = false;
   hosts_[2].is_replica_silent = true;
   last_index_ = 80;

@@ -182,6 +182,7 @@ void EngineTest::handle_request(link::Link& link, ByteSpan bytes) {
   } else if (const auto* report = std::get_if<EngineReport>(&request)) {
     Host& host = hosts_.at(link.get_peer().id);
     host.report = *report;
+    host.reason.assign(reinterpret_cast<const char*>(report->error.data()), report->error.size());
     host.report.error = {};
     ++host.report_count;
   } else if (std::holds_alternative<EngineLedgerQuery>(request)) {
@@ -222,10 +223,12 @@ void EngineTest::serve_log(link::Link& link, const Host& host) {
     cluster_.send_message<SubscriberResponse>(
         link, ProgressAnswer{query->time_ns, LogIndex{last_index_}});
   }
-  if (get_value(request.from_index) < host.first_index) {
-    cluster_.send_message<SubscriberResponse>(
-        link,
-        LogError{request.stream_id, LogIndex{host.reports_first_index ? host.first_index : 0}});
+  const Host& reader = hosts_.at(link.get_peer().id);
+  const std::uint64_t first_index =
+      std::max(host.first_index, reader.reads_other_replicas ? 1 : reader.first_index);
+  if (get_value(request.from_index) < first_index) {
+    cluster_.send_message<SubscriberResponse>(link,
+                                              LogError{request.stream_id, LogIndex{first_index}});
     cursors_.erase(cursor);
     return;
   }

@@ -54,8 +54,8 @@ class EngineTest : public testing::Test {
     std::optional<Engine> engine;
     // The replica has trimmed the entries below this.
     std::uint64_t first_index = 1;
-    // Without this, its engine does not read the trimmed entries from the other replicas.
-    bool reports_first_index = false;
+    // Without this, the other replicas refuse its engine those entries too.
+    bool reads_other_replicas = false;
     bool is_replica_silent = false;
     bool answers_progress_queries = true;
     // The replica's disk has no entry above this.
@@ -64,6 +64,8 @@ class EngineTest : public testing::Test {
     std::uint64_t max_sent_index = UINT64_MAX;
     // The latest one, without its error.
     protocol::EngineReport report;
+    // That error.
+    std::string reason;
     std::uint64_t report_count = 0;
     std::uint64_t tick_request_count = 0;
   };

@@ -1,6 +1,7 @@
 #include "engine_store/engine_store.h"
 
 #include "engine/day_history.h"
+#include "engine_store/replica_reserve.h"
 #include "unit/engine/engine_fixture.h"
 
 namespace slotlog::engine {
@@ -61,6 +62,26 @@ TEST_F(EngineStoreTest, AnUncertifiedSegmentDoesNotDisplaceTheNewestCertifiedOne
   store_->trim_output(1, UINT64_MAX);
   store_->save_manifest();
   EXPECT_THAT(list_output_indexes(0), ElementsAre(101, 201));
+}
+
+TEST_F(EngineStoreTest, AStartFreesPartialFilesAndWritesNoNewOne) {
+  store_interval(100);
+  const std::filesystem::path partial_path = get_snapshot_path(0, 200) += ".tmp";
+  std::filesystem::copy_file(get_snapshot_path(0, 100), partial_path);
+  const std::filesystem::path link_path = get_engine_directory(0) / "marker";
+  std::filesystem::create_hard_link(get_snapshot_path(0, 0), link_path);
+  open_store();
+  EXPECT_FALSE(exists(partial_path));
+  EXPECT_TRUE(equivalent(get_snapshot_path(0, 0), link_path));
+}
+
+TEST_F(EngineStoreTest, ASnapshotLeavesHalfOfTheReplicasReserve) {
+  const std::filesystem::path directory = get_engine_directory(0);
+  std::filesystem::create_directories(directory.parent_path() / "data");
+  const std::uint64_t available_bytes = std::filesystem::space(directory).available;
+  check_reserve_for_snapshot(directory, available_bytes, 1);
+  EXPECT_THROW(check_reserve_for_snapshot(directory, available_bytes, available_bytes),
+               std::system_error);
 }
 
 TEST_F(EngineStoreTest, ADamagedBlockIsNotRead) {

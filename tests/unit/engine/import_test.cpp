@@ -99,6 +99,11 @@ class ImportTest : public EngineTest {
     });
   }
 
+  void wait_until_reported_as_unshared() {
+    for (const std::uint32_t replica : {1, 2}) wait_until_healthy(replica);
+    run_until([&] { return hosts_[0].reason.find("the entries 1 to 200") != std::string::npos; });
+  }
+
   // The other two are wiped and get new keys, and then supply all output.
   void expect_output_from_only(std::uint32_t source) {
     stop_and_trim(get_value(ledger_.import_index));
@@ -249,14 +254,18 @@ TEST_F(ImportTest, AnEngineThatLacksManySegmentsFetchesThemAcrossARestart) {
   expect_output_from_only(2);
 }
 
-TEST_F(ImportTest, OneEnginesOutputIsKeptButNotCopied) {
+TEST_F(ImportTest, OneEnginesOutputIsKeptAndReportedButNotCopied) {
   write_old_directory(0, whole_output_);
   for (const std::uint32_t replica : {1, 2}) write_old_directory(replica, {{201, 300}});
   start_engines();
-  wait_until_all_healthy();
+  wait_until_reported_as_unshared();
+  EXPECT_EQ(hosts_[0].report.state, EngineState::kLagging);
   stop_and_trim(200);
   EXPECT_TRUE(MessageReader(get_engine_directory(0)).find_message(0, 1));
   EXPECT_FALSE(MessageReader(get_engine_directory(1)).find_message(0, 1));
+  for (const std::uint64_t first_index : {1, 101}) fs::remove(get_output_path(0, first_index));
+  start_engines();
+  wait_until_all_healthy();
 }
 
 // Expected to fail: the log is trimmed, so nothing confirms the only copy, which may be a liar's.
@@ -264,7 +273,7 @@ TEST_F(ImportTest, AFirmReadsOutputThatOnlyOneEngineHeld) {
   write_old_directory(0, whole_output_);
   for (const std::uint32_t replica : {1, 2}) write_old_directory(replica, {{201, 300}});
   start_engines();
-  wait_until_all_healthy();
+  wait_until_reported_as_unshared();
   const OutputStreamHandle stream = reader_->open_stream({.firm = 0});
   run_until([&] {
     return message_counts_[stream] > 0 ||
@@ -304,6 +313,16 @@ TEST_F(ImportTest, AReplayFromAnOlderSnapshotKeepsTheOutputAfterTheConvertedSegm
   start_engines();
   wait_until_all_healthy();
   expect_output_from_only(0);
+}
+
+TEST_F(ImportTest, TheFirstReplayMustReproduceTheStoredOutput) {
+  write_old_directory(0, {{1, 200}});
+  write_old_segment(0, 201, 300);
+  ledger_.engines[ReplicaId{0}].declaration_index = {};
+  hosts_[0].machine.false_output_index = 250;
+  start_engine(0);
+  EXPECT_THAT([&] { run_until([&] { return get_status(0).applied_index > 300; }); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("differs at index 250")));
 }
 
 TEST_F(ImportTest, RecomputationAwaitsTheFirstImport) {

@@ -108,6 +108,25 @@ TEST_F(Archiving, RestoredSegmentWithOtherEntriesGetsAnotherName) {
   EXPECT_TRUE(other_name.starts_with(name.substr(0, name.rfind('-'))));
 }
 
+TEST_F(Archiving, RestoredSegmentWithOtherBlocksGetsAnotherName) {
+  const SegmentId id = make_segment_id(LogTip{});
+  replica.start();
+  replica.write_blocks(2);
+  const fs::path path = replica.list_segment_paths().front();
+  const std::string name = make_unique_segment_name(path, id);
+  // The salt and the last block stay.
+  SegmentReader reader;
+  reader.open_segment(path);
+  BlockHeader header = reader.read_next_records(0).value().header;
+  ASSERT_NE(header.offset, reader.find_last_header().value().offset);
+  ++header.cluster.generation;
+  ByteVector bytes = read_whole_file(path).value();
+  finish_block(header, reader.find_salt(),
+               std::span(bytes).subspan(header.offset, header.block_size));
+  replace_file_durably(path, bytes);
+  EXPECT_NE(make_unique_segment_name(path, id), name);
+}
+
 TEST_F(Archiving, RecoveryKeepsTheRecordOfValidTrimmedEntries) {
   Options options = replica.options;
   ArchiveRecord original(options, LogIndex{1});

@@ -151,6 +151,45 @@ TEST_F(Retention, AgeLimitRemovesOnlyOldSegments) {
   EXPECT_EQ(replica.list_segment_paths(), paths);
 }
 
+// To a replica whose clock has been a year ahead since its start, the files look like this.
+TEST_F(Retention, ClockThatStaysAheadExpiresNothing) {
+  replica.options.retention = {.max_age = std::chrono::hours(1)};
+  replica.start();
+  write_intervals(5);
+  const std::vector<fs::path> paths = replica.list_segment_paths();
+  for (const fs::path& path : std::span(paths).first(4)) {
+    fs::last_write_time(path, fs::file_time_type::clock::now() - std::chrono::days(365));
+  }
+  // Each poll advances the time by 0.2 s, so the confirmation period of 15 minutes ends.
+  int poll_count = 0;
+  replica.run_retention_until([&] { return ++poll_count == 5000; });
+  EXPECT_EQ(replica.list_segment_paths(), paths);
+  replica.run_retention_until([&] { return get_first_batch_number() > 1; });
+}
+
+TEST_F(Retention, StartReportsAMissingSegmentBeforeTheScrubberRuns) {
+  replica.options.retention = {};
+  replica.start();
+  write_intervals(5);
+  fs::remove(replica.list_segment_paths()[2]);
+  replica.start();
+  EXPECT_EQ(get_status().damaged_segment_count, 1U);
+}
+
+TEST_F(Retention, PeersBackfillHoldsAnArchivedLog) {
+  replica.options.retention.archive_command = "true";
+  replica.start();
+  write_intervals(3);
+  ByteVector output(get_encoded_size(LogTip{}));
+  const fetch::ObjectName name = fetch::make_name(fetch::ReplicaObject::kRangeBegin, 0, 2);
+  ASSERT_EQ(replica.get_storage().create_object_store()->read_object(name, 0, output).size,
+            output.size());
+  int poll_count = 0;
+  replica.run_retention_until([&] { return ++poll_count == 30; });
+  EXPECT_EQ(get_first_batch_number(), 1U);
+  replica.run_retention_until([&] { return get_first_batch_number() > 1; });
+}
+
 TEST_F(Retention, FailingArchiveCommandKeepsTheSegment) {
   const fs::path archive = get_path("archive-0");
   replica.options.retention.archive_command = "cp \"$1\" " + get_path("archive-$2/").string();
