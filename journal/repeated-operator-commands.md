@@ -26,3 +26,5 @@ A command without an effect now takes one entry and a sync of two disks, and nee
 - `add-spare` in a cluster without addresses cannot tell a repeat from a second spare once it has saved the key. The extra spare holds no seat, and `remove-spare` removes it.
 - `replace-host --lost-host` without `--host`, repeated in a market after the new nodes of some partitions have started, refuses those as running. Give `--partition`.
 - `send-message` without `--id` and `close-day` without `--day` cannot tell a repeat from a new request. The runbook names both options.
+- A client learns of a replacement within 20 s even if the replaced process keeps its link open. Until then that process still counts as a voter, which is why
+  a replaced liar is the one faulty replica until it is wiped. No client can know of a change before it has asked.

@@ -69,6 +69,10 @@ void OperatorCommands::add_command(ReplicaId source, const CommandRequest& reque
 }
 
 void OperatorCommands::hold_command(const Received& received) {
+  if (received.command.operator_id == kDerivedCommandSigner) {
+    derived_expiry_time_ =
+        std::max(derived_expiry_time_.value_or(MonotonicTime{}), received.expiry_time);
+  }
   admission_.add_derived_entry({kCommandSession, make_event_sequence(get_next_entry_number()),
                                 EntryType::kAdministration,
                                 encode_command_payload({received.command, received.message})});
@@ -119,6 +123,7 @@ void OperatorCommands::follow_log() {
   records_.remove_resolved_records();
   if (std::exchange(entry_number_, get_next_entry_number()) == get_next_entry_number()) return;
   entry_time_ = context_.get_time();
+  derived_expiry_time_.reset();
   context_.status.has_inherited_command = false;
   records_.release_records();
   if (records_.has_record(context_.get_id()) && preceding_entry_allowance_ > 0) {
@@ -161,6 +166,10 @@ bool OperatorCommands::forward_own_requests() {
 
 void OperatorCommands::advance_commands() {
   follow_log();
+  if (derived_expiry_time_ && context_.clock.is_due(*derived_expiry_time_)) {
+    derived_expiry_time_.reset();
+    add_own_tick();
+  }
   hold_requested_tick();
   if (!is_timer_running_ || !context_.clock.fire_timer(last_forward_time_, context_.timeout)) {
     return;

@@ -56,6 +56,9 @@ class OperatorCommands {
   // The entry number for which each source has asked for a tick; 0 once that is held.
   PerReplica<std::uint64_t> requested_ticks_;
   std::uint64_t own_tick_number_ = 0;
+  // Of a derived command that is held under `entry_number_`. A liar could commit it at any later
+  // time, so this replica then asks for a tick, which takes that number.
+  std::optional<MonotonicTime> derived_expiry_time_;
   // get_next_entry_number() at the last follow_log(), and since when.
   std::uint64_t entry_number_ = 0;
   MonotonicTime entry_time_;

@@ -262,10 +262,11 @@ TEST_P(RepeatedDerivedCommand, IsVerifiedAgainAfterItsExpiry) {
   tested_keyring_.set_derived_command(command);
   receive_lane_message(kLiar, request);
   if (!GetParam()) tested_keyring_.set_derived_command(std::nullopt);
-  for (const MonotonicTime end_time = now_ + std::chrono::seconds(5); now_ < end_time;) {
-    run_passes();
+  // The replica asks for the tick that takes the withheld entry's number.
+  for (const MonotonicTime end_time = now_ + std::chrono::seconds(5);
+       !find_last_message<TickRequest>(); run_passes()) {
+    ASSERT_LT(now_, end_time);
   }
-  receive_lane_message(kLiar, TickRequest{1});
   run_passes();
   const Position parent = send_cut(
       {}, {0, 1}, {send_block(0, {{kCommandSession, make_event_sequence(1), EntryType::kTick}})});
