@@ -30,9 +30,10 @@ A site that the second one cannot reach is not fenced. That needs a lease, with 
 |---|---|
 | Scrub in the standby | Not built. It finds damage earlier, but not that since its last pass, so `promote` would still have to read |
 | Verify only with `--planned` | An unplanned promotion would give the damage to all three replicas while an archive could still repair it |
-| **Verify by default, with `--skip-verification`** | The time of an unplanned failover grows with the history again. |
+| **Verify by default, with `--skip-verification`** | The time of an unplanned failover grows with the history again |
 
-At a day of the target load, reading the copy exceeds the 15 minutes for a failover. Such a site runs `verify --archive` beforehand, and skips it.
+A copy of 1,011 MiB in the page cache, on ext4 and four cores with a load average near 100, took 2.37, 2.50 and 2.67 s, and without the verification 1.62, 1.54 and 1.54 s, alternately.
+That is about 1 s per GiB. At a day of the target load, reading the copy exceeds the 15 minutes for a failover. Such a site runs `verify --archive` beforehand, and skips it.
 
 ## Volumes
 

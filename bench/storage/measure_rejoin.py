@@ -72,7 +72,7 @@ def measure_rejoin(cluster: Cluster, history: Path,
                    arguments: argparse.Namespace) -> dict[str, object]:
     copy_client_files(history / "site", cluster.directory)
     start_time = time.monotonic()
-    cluster.read_output("promote", "--standby", history / "copy")
+    cluster.read_output("promote", "--standby", history / "copy", "--skip-verification")
     result: dict[str, object] = {"promote_s": round(time.monotonic() - start_time, 2)}
     engines = start_engines(cluster)
     cluster.start_nodes(*NODES)
