@@ -119,6 +119,11 @@ bool is_rotation_incomplete(const config::ClusterConfig& config,
   return fs::exists(get_rotation_marker_path(config, identity));
 }
 
+void mark_incomplete_rotation(const config::ClusterConfig& config,
+                              const link::PeerIdentity& identity) {
+  replace_file_durably(get_rotation_marker_path(config, identity), {});
+}
+
 bool has_pending_key(const config::ClusterConfig& config, const link::PeerIdentity& identity) {
   return fs::exists(get_pending_key_path(config, identity));
 }
@@ -197,7 +202,7 @@ const crypto::SecretKey& KeyChange::prepare_pending_key() {
 }
 
 void KeyChange::mark_incomplete_rotation() const {
-  replace_file_durably(get_rotation_marker_path(config_, identity_), {});
+  admin::mark_incomplete_rotation(config_, identity_);
 }
 
 void KeyChange::save_files(bool is_complete) const {

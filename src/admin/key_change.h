@@ -59,6 +59,9 @@ class KeyChange {
 // Whether a rotation has saved its files, but missed a partition.
 [[nodiscard]] bool is_rotation_incomplete(const config::ClusterConfig& config,
                                           const link::PeerIdentity& identity);
+// Makes that true, durably.
+void mark_incomplete_rotation(const config::ClusterConfig& config,
+                              const link::PeerIdentity& identity);
 [[nodiscard]] bool has_pending_key(const config::ClusterConfig& config,
                                    const link::PeerIdentity& identity);
 // The file, pending or not, that has the secret of the identity's key in `config`, if one does.

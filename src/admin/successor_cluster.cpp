@@ -10,12 +10,12 @@
 #include "admin/key_change.h"
 #include "admin/late_partitions.h"
 #include "admin/recovery_steps.h"
+#include "admin/successor_keys.h"
 #include "base/directory_contents.h"
 #include "base/errors.h"
 #include "base/file_link.h"
 #include "base/whole_file.h"
 #include "config/config_file.h"
-#include "config/key_file.h"
 #include "config/key_owner.h"
 #include "config/layout.h"
 #include "config/market.h"
@@ -169,32 +169,6 @@ void restore_engines(const ClusterConfig& config, const storage::Archive& archiv
   start.last_missing_index = state->last_missing_index;
 }
 
-// The predecessor's cluster.toml may be older than the log's `add-firm` and `rotate-key` commands.
-void apply_logged_keys(const protocol::Registry& registry, ClusterConfig& config) {
-  for (const link::Role role : config::kKeyRoles) {
-    std::vector<crypto::PublicKey>& keys = config.public_keys[protocol::get_value(role)];
-    for (std::uint32_t id = 0; id < protocol::kMaxFirmCount; ++id) {
-      const crypto::PublicKey* key = registry.find_key(config::find_key_owner({role, id}).value());
-      if (key == nullptr) continue;
-      // A void addition leaves an unused id.
-      while (id >= keys.size()) keys.push_back(generate_unusable_key());
-      keys[id] = *key;
-      // Partition 0 has the market's key files.
-      if (config.settings.partition > 0) continue;
-      const fs::path path = config::get_key_path(config.directory, {role, id});
-      const auto secret_key = fs::exists(path) ? config::try_read_key_file(path) : std::nullopt;
-      if (!secret_key || secret_key->get_public_key() != *key) fs::remove(path);
-      for (const crypto::SecretKey& former_key : read_former_keys(config, {role, id})) {
-        if (former_key.get_public_key() == *key && !fs::exists(path)) {
-          config::write_key_file(path, former_key);
-          sync_path(path);
-          sync_path(path.parent_path());
-        }
-      }
-    }
-  }
-}
-
 // An interrupted key command may have committed its key, or saved it in cluster.toml. A node's
 // pending key belongs to the predecessor, so a later command must not install it.
 void adopt_pending_keys(const ClusterConfig& predecessor, const ClusterConfig& config) {
@@ -218,11 +192,13 @@ void skip_generations(ClusterConfig& config, std::uint64_t min_generation) {
   }
 }
 
-// `create_other_partitions` runs once `start` has the end of the log, and before cluster.toml is
+// `create_other_partitions` runs once its start has the end of the log, and before cluster.toml is
 // written. It sets the `halt_reason`.
-void create_successor_cluster(const fs::path& directory, const SuccessorPlan& successor,
-                              SuccessorStart& start,
+void create_successor_cluster(const fs::path& directory, std::span<const SuccessorPlan> plans,
+                              std::span<SuccessorStart> starts, std::size_t partition,
                               const std::function<void()>& create_other_partitions) {
+  const SuccessorPlan& successor = plans[partition];
+  SuccessorStart& start = starts[partition];
   const ClusterPlan& plan = successor.plan;
   const fs::path& archive_path = successor.archive_path.value();
   const ClusterConfig& predecessor = plan.predecessor.value();
@@ -247,8 +223,9 @@ void create_successor_cluster(const fs::path& directory, const SuccessorPlan& su
     start.logged_partition_count = registry.count_partitions();
     start.day = registry.get_day();
     start.routes = registry.get_routes();
+    start.logged_keys = list_logged_keys(registry);
     create_other_partitions();
-    apply_logged_keys(registry, config);
+    apply_logged_keys(plans, starts, config);
     adopt_pending_keys(predecessor, config);
     skip_generations(config, min_generation);
     ClusterRecovery recovery(config, protocol::ReplicaId{0}, /*truncates_at_damage=*/false,
@@ -307,7 +284,7 @@ std::vector<SuccessorStart> create_successor_market(const fs::path& directory,
     if (!successor.archive_path) {
       return copy_partition(path, successor.plan.predecessor.value(), create_others);
     }
-    create_successor_cluster(path, successor, starts[index], create_others);
+    create_successor_cluster(path, plans, starts, index, create_others);
   };
   create_partition(0);
   return starts;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "admin/cluster_creation.h"
 #include "protocol/registry.h"
 
@@ -18,6 +20,8 @@ struct SuccessorStart {
   // At the end of the copy.
   protocol::TradingDay day;
   protocol::Routes routes;
+  // The clients' keys that the log has set.
+  std::map<protocol::KeyOwner, crypto::PublicKey> logged_keys;
   // Why the partition refuses orders until `resume` has compared it with the others; empty if it
   // does not.
   std::string halt_reason;

@@ -43,6 +43,7 @@ class MarketClient::Implementation {
 
   // Every Client gets the same calls, so all return the same handle.
   SessionHandle open_session(const SessionOptions& options) {
+    if (options.number && options.may_supersede) supersede_stalled_close(options);
     SessionHandle handle{};
     std::size_t opened_count = 0;
     try {
@@ -140,6 +141,34 @@ class MarketClient::Implementation {
     return clients_[partition].implementation_->get_linked_session(session).get_session();
   }
 
+  // A session cannot close in a partition that is down, and would keep its number in all others.
+  void supersede_stalled_close(const SessionOptions& options) {
+    const auto predecessor = std::ranges::find_if(sessions_, [&](SessionHandle session) {
+      const SessionOptions& old =
+          clients_[0].implementation_->get_linked_session(session).get_options();
+      if (old.firm != options.firm || old.number != options.number) return false;
+      bool is_stalled = false;
+      for (std::size_t partition = 0; partition < clients_.size(); ++partition) {
+        if (get_session(partition, session).has_ended()) continue;
+        is_stalled = clients_[partition].get_status(session) == SessionStatus::kClosing &&
+                     clients_[partition].implementation_->is_refusing();
+        if (!is_stalled) break;
+      }
+      return is_stalled;
+    });
+    if (predecessor == sessions_.end()) return;
+    for (std::uint32_t partition = 0; partition < clients_.size(); ++partition) {
+      if (get_session(partition, *predecessor).has_ended()) continue;
+      Client::Implementation& client = *clients_[partition].implementation_;
+      const std::vector<Outcome>& outcomes = client.get_context().outcomes;
+      const std::size_t reported_count = outcomes.size();
+      client.get_linked_session(*predecessor).get_session().supersede_session();
+      for (const Outcome& outcome : std::span(outcomes).subspan(reported_count)) {
+        deferred_outcomes_.push_back({outcome, partition});
+      }
+    }
+  }
+
   [[nodiscard]] bool is_map_outdated(std::size_t partition, SessionHandle session) const {
     return clients_[partition].get_trading_day(session) > map_day_;
   }
@@ -158,7 +187,8 @@ class MarketClient::Implementation {
     const MonotonicTime now = MonotonicTime::clock::now();
     const std::uint64_t previous_day = map_day_;
     link::PassResult result{now, 0, now + kCheckInterval};
-    outcomes_.clear();
+    outcomes_.assign(deferred_outcomes_.begin(), deferred_outcomes_.end());
+    deferred_outcomes_.clear();
     for (std::uint32_t partition = 0; partition < clients_.size(); ++partition) {
       Client::Implementation& client = *clients_[partition].implementation_;
       result.work_count += client.run_shared_pass(now, may_defer_batches);
@@ -242,6 +272,8 @@ class MarketClient::Implementation {
   bool has_status_changed_ = false;
   MonotonicTime scan_time_{};
   std::vector<MarketOutcome> outcomes_;
+  // Those that open_session() has caused. The next pass reports them.
+  std::vector<MarketOutcome> deferred_outcomes_;
 
   RoutingMap map_;
   // The trading day of `map_`; 0 before the first fetch.

@@ -155,6 +155,8 @@ class Session {
   void request_abort();
   // Ends the session as kRejected.
   void reject_session();
+  // Ends the session as kSuperseded, for a caller that opens its number again.
+  void supersede_session() { end_session(Phase::kSuperseded); }
 
   [[nodiscard]] SessionStatus get_status() const;
   [[nodiscard]] bool has_ended() const { return phase_ >= Phase::kClosed; }
