@@ -18,7 +18,7 @@ void ConfigReader::stop_thread() {
   last_check.wait_for(kTimeout) == std::future_status::ready ? thread_.join() : thread_.detach();
 }
 
-void ConfigReader::run_check(const FileVersion& known_version, Duration max_age, Check check) {
+void ConfigReader::run_check(const Version& known_version, Duration max_age, Check check) {
   const MonotonicTime now = MonotonicTime::clock::now();
   std::unique_lock lock(mutex_);
   if (is_stopping_ || (last_version_ == known_version && now < last_check_time_ + max_age)) return;
@@ -27,7 +27,7 @@ void ConfigReader::run_check(const FileVersion& known_version, Duration max_age,
     return;
   }
   const auto run_and_record = [this, now, check = std::move(check)] {
-    const std::optional<FileVersion> version = check();
+    const Version version = check();
     const std::lock_guard result_lock(mutex_);
     last_version_ = version;
     last_check_time_ = now;

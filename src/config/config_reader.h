@@ -18,15 +18,17 @@ class ConfigReader {
  public:
   static constexpr Duration kTimeout = std::chrono::milliseconds(500);
 
-  // Returns the version that the file has.
-  using Check = std::function<std::optional<FileVersion>()>;
+  // Of the file, and the number of membership changes with those that are stored beside it.
+  using Version = std::pair<std::optional<FileVersion>, std::size_t>;
+  // Returns the version that the directory has.
+  using Check = std::function<Version()>;
 
   ConfigReader();
 
   // Waits for `check` for at most kTimeout, after which it still runs. Does nothing while such an
   // overdue check has not returned, so that a hung volume costs one timeout, or if a check that
   // began within `max_age` found `known_version`.
-  void run_check(const FileVersion& known_version, Duration max_age, Check check);
+  void run_check(const Version& known_version, Duration max_age, Check check);
   // At exit. Later checks do nothing, and a hung one is abandoned.
   void stop_thread();
 
@@ -37,7 +39,7 @@ class ConfigReader {
   std::condition_variable has_checks_;
   std::deque<std::packaged_task<void()>> checks_;
   std::future<void> overdue_check_;
-  std::optional<FileVersion> last_version_;
+  std::optional<Version> last_version_;
   MonotonicTime last_check_time_{};
   bool is_stopping_ = false;
   std::thread thread_;

@@ -11,6 +11,10 @@ struct LiveConfig::State {
     FileSummary file_summary;
     // Of the latest file that was read, even if it was ignored.
     std::optional<FileVersion> file_version;
+
+    [[nodiscard]] ConfigReader::Version get_version() const {
+      return {file_version, config->membership_changes.size()};
+    }
   };
 
   explicit State(const ClusterConfig& config)
@@ -24,7 +28,7 @@ struct LiveConfig::State {
     return snapshot;
   }
 
-  std::optional<FileVersion> check_file() {
+  ConfigReader::Version check_file() {
     const std::lock_guard reload_lock(reload_mutex);
     Snapshot next = get_snapshot();
     if (reload_identities(reloaded, next.file_summary)) {
@@ -33,7 +37,7 @@ struct LiveConfig::State {
     next.file_version = reloaded.file_version;
     const std::lock_guard lock(snapshot_mutex);
     std::swap(snapshot, next);
-    return snapshot.file_version;
+    return snapshot.get_version();
   }
 
   // Held during file access, which readers of `snapshot` must not wait for.
@@ -52,9 +56,9 @@ std::shared_ptr<const ClusterConfig> LiveConfig::get_config() const {
 }
 
 std::shared_ptr<const ClusterConfig> LiveConfig::reload_config(Duration max_age) {
-  if (const std::optional<FileVersion> version = state_->get_snapshot().file_version) {
+  if (const State::Snapshot snapshot = state_->get_snapshot(); snapshot.file_version) {
     link::get_process_service<ConfigReader>().run_check(
-        *version, max_age, [state = state_] { return state->check_file(); });
+        snapshot.get_version(), max_age, [state = state_] { return state->check_file(); });
   }
   return get_config();
 }

@@ -46,12 +46,12 @@ bool fetch_changes(ClusterConfig& config, const link::PeerIdentity& identity,
   return config.membership_changes.size() != previous_count;
 }
 
-bool MembershipFollower::request_check(const std::shared_ptr<LiveConfig>& config,
-                                       const link::PeerIdentity& identity,
-                                       const crypto::SecretKey& key, bool has_failed) {
+MonotonicTime MembershipFollower::request_check(const std::shared_ptr<LiveConfig>& config,
+                                                const link::PeerIdentity& identity,
+                                                const crypto::SecretKey& key, bool has_failed) {
   const MonotonicTime now = MonotonicTime::clock::now();
   const std::lock_guard lock(mutex_);
-  if (is_stopping_) return true;
+  if (is_stopping_) return MonotonicTime::max();
   ClusterState& cluster =
       clusters_.try_emplace(config->get_initial_config().directory, ClusterState{.check_time = now})
           .first->second;
@@ -59,19 +59,26 @@ bool MembershipFollower::request_check(const std::shared_ptr<LiveConfig>& config
   if (has_failed) {
     if (std::exchange(cluster.last_failure_time, now) < now - kMaxFailureGap) {
       cluster.first_failure_time = now;
-      cluster.has_checked_failure = false;
     }
-    is_due = cluster.has_checked_failure ? now >= cluster.check_time + kRepeatInterval
-                                         : now >= cluster.first_failure_time + kFirstCheckDelay;
+    is_due = cluster.check_start_time >= cluster.first_failure_time
+                 ? now >= cluster.check_time + kRepeatInterval
+                 : now >= cluster.first_failure_time + kFirstCheckDelay;
   }
-  if (is_due && !cluster.request) {
+  if (is_due && !cluster.request && try_start_thread()) {
     cluster.request.emplace(Request{config, identity, key});
-    if (!thread_.joinable()) {
-      thread_ = link::start_background_thread("membership", [this] { run_thread(); });
-    }
     has_request_.notify_one();
   }
-  return cluster.has_checked_failure;
+  return cluster.check_start_time;
+}
+
+bool MembershipFollower::try_start_thread() try {
+  if (!thread_.joinable()) {
+    thread_ = link::start_background_thread("membership", [this] { run_thread(); });
+  }
+  return true;
+} catch (const std::system_error&) {
+  // The dialers repeat the request.
+  return false;
 }
 
 void MembershipFollower::stop_thread() {
@@ -104,7 +111,7 @@ void MembershipFollower::run_thread() {
     lock.lock();
     cluster.request.reset();
     cluster.check_time = MonotonicTime::clock::now();
-    cluster.has_checked_failure = start_time >= cluster.first_failure_time;
+    cluster.check_start_time = start_time;
   }
 }
 

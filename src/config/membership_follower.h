@@ -21,8 +21,9 @@ bool fetch_changes(ClusterConfig& config, const link::PeerIdentity& identity,
 class MembershipFollower {
  public:
   // Implements link::Credentials::check_membership.
-  bool request_check(const std::shared_ptr<LiveConfig>& config, const link::PeerIdentity& identity,
-                     const crypto::SecretKey& key, bool has_failed);
+  MonotonicTime request_check(const std::shared_ptr<LiveConfig>& config,
+                              const link::PeerIdentity& identity, const crypto::SecretKey& key,
+                              bool has_failed);
   // At exit.
   void stop_thread();
 
@@ -36,13 +37,16 @@ class MembershipFollower {
   struct ClusterState {
     // Set while a check waits for the thread, or runs.
     std::optional<Request> request;
+    // The end and the start of the latest check.
     MonotonicTime check_time;
+    MonotonicTime check_start_time = MonotonicTime::min();
     // Of the present series of failures.
     MonotonicTime first_failure_time = MonotonicTime::min();
     MonotonicTime last_failure_time = MonotonicTime::min();
-    bool has_checked_failure = false;
   };
 
+  // Requires the lock. Returns false if the process is at its limit of threads.
+  bool try_start_thread();
   void run_thread();
 
   std::mutex mutex_;

@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/time.h"
 #include "crypto/signature.h"
 #include "link/os/endpoint.h"
 
@@ -68,8 +69,8 @@ struct Credentials {
   // Optional. The same for its Unix socket.
   std::function<std::optional<UnixEndpoint>(const PeerIdentity&)> find_new_socket;
   // Optional, and does not block. Reports a failed attempt or an open link to whatever follows the
-  // acceptors' keys and addresses. Returns false until that has checked them after a failure.
-  std::function<bool(bool has_failed)> check_membership;
+  // acceptors' keys and addresses. Returns when the latest completed check of them began.
+  std::function<MonotonicTime(bool has_failed)> check_membership;
   // Optional. The generation that has replaced `cluster`'s, as of the latest find_public_key().
   std::function<std::optional<std::uint64_t>()> find_later_generation;
 };

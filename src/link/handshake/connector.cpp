@@ -120,7 +120,8 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
 
   // The acceptor may have been replaced by one with another key or address.
   void refresh_acceptor() {
-    if (const auto key = credentials_.find_public_key(options_.peer)) request_.peer_key = *key;
+    const auto key = credentials_.find_public_key(options_.peer);
+    if (key && std::exchange(request_.peer_key, *key) != *key) mismatch_time_.reset();
     options_.endpoint = first_endpoint_;
     const auto* first_address = std::get_if<NetworkEndpoint>(&first_endpoint_);
     if (first_address != nullptr && credentials_.find_new_address) {
@@ -136,14 +137,18 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
     endpoint_name_ = format_endpoint(options_.endpoint);
   }
 
-  // An unknown key may be that of the seat's next holder.
-  void report_failure(ConnectFailure& failure) const {
+  // An unknown key may be that of the seat's next holder. It is wrong only if a check of the
+  // membership that began after its first appearance has found no other.
+  void report_failure(ConnectFailure& failure) {
+    const auto previous_mismatch_time = std::exchange(mismatch_time_, std::nullopt);
     if (!credentials_.check_membership || !suggests_replacement(failure.reason)) return;
-    const bool is_checked = credentials_.check_membership(/*has_failed=*/true);
-    if (failure.reason == FailureReason::kWrongAcceptor &&
-        (!is_checked || credentials_.find_public_key(options_.peer) != request_.peer_key)) {
-      failure.reason = FailureReason::kKeysOutdated;
+    const MonotonicTime check_time = credentials_.check_membership(/*has_failed=*/true);
+    if (failure.reason != FailureReason::kWrongAcceptor) return;
+    if (credentials_.find_public_key(options_.peer) == request_.peer_key) {
+      mismatch_time_ = previous_mismatch_time.value_or(MonotonicTime::clock::now());
     }
+    if (!mismatch_time_ || check_time < *mismatch_time_)
+      failure.reason = FailureReason::kKeysOutdated;
   }
 
   [[nodiscard]] std::optional<std::uint64_t> find_later_generation() const {
@@ -231,6 +236,7 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
     // A link that is still queued has closed without being taken.
     ready_links_.pop_link().reset();
     connect_time_ = MonotonicTime::clock::now();
+    mismatch_time_.reset();
     is_connected_ = true;
     is_link_outdated_ = false;
     if (options_.watches_credentials) schedule_link_check();
@@ -293,6 +299,8 @@ class Connector::Worker : public std::enable_shared_from_this<Worker> {
   boost::asio::steady_timer retry_timer_;
   Duration retry_delay_;
   std::size_t failure_count_ = 0;
+  // Since when every attempt has met another key than the pinned one.
+  std::optional<MonotonicTime> mismatch_time_;
   MonotonicTime connect_time_;
   std::shared_ptr<bool> attempt_token_;
   std::shared_ptr<DialerHandshake> handshake_;
