@@ -39,8 +39,16 @@ hidden byte next_tables, with_moves, unsettled, late;
 #define IS_STOPPED(state) (((state) & (HALTED | AWAITS_CHECK)) != 0)
 #define HAS_MOVES(state) (TODAY(state) != NEXT(state))
 #define IS_UNSETTLED(state) (HAS_MOVES(state) || ((state) & AWAITS_CHECK))
+#define HAS_CURRENT_TABLE(state) (!IS_UNSETTLED(state) || !IS_STOPPED(state))
+#define RANK(state) (2 * DAY(state) + HAS_CURRENT_TABLE(state))
 
+#ifdef STARTS_PROMOTED
+/* A search of three partitions cannot reach a promotion, so this one starts after it. The key had
+ * moved from partition 0 to 1 and back, and the copies end on days 2, 1 and 3. */
+byte logs[PARTITION_COUNT] = { 145, 68, 192 };
+#else
 byte logs[PARTITION_COUNT] = 64;
+#endif
 /* An earlier state of each log, from which a new generation can start. */
 byte copies[PARTITION_COUNT] = 64;
 /* The rest are sets of partitions. By operator, those in which no other command has committed since
@@ -104,7 +112,7 @@ inline compare_answers() {
     if
     :: answers[member] != 0 ->
       reached = reached | (1 << member);
-      latest = (DAY(answers[member]) > DAY(latest) -> answers[member] : latest);
+      latest = (latest == 0 || RANK(answers[member]) > RANK(latest) -> answers[member] : latest);
       earliest_day = MIN(earliest_day, DAY(answers[member]));
       tables = tables | (1 << TODAY(answers[member]));
       next_tables = next_tables | (1 << NEXT(answers[member]));
@@ -154,6 +162,9 @@ inline plan_command() {
     acting = acting | moving;
     if
     :: reached == 0 || (moving != 0 && reached != ALL) -> acting = 0; moving = 0
+#ifndef VARIANT_OUTDATED_REFERENCE
+    :: reached != ALL && !HAS_CURRENT_TABLE(latest) -> acting = 0; moving = 0
+#endif
     :: else
     fi
   :: (command == CLOSE_DAY && unsettled != 0 && reached == ALL && late == 0 && DAY(latest) < LAST_DAY
@@ -262,7 +273,7 @@ active [OPERATOR_COUNT] proctype run_operator() {
 #ifdef VARIANT_UNCHECKED_RESUME
 #define MAY_RESUME(state) true
 #else
-#define MAY_RESUME(state) (!IS_UNSETTLED(state) || !IS_STOPPED(state))
+#define MAY_RESUME(state) HAS_CURRENT_TABLE(state)
 #endif
 
 /* What the replicas admit without a check, from any operator and after any delay. */
@@ -285,13 +296,13 @@ active proctype log_unchecked_commands() {
   od
 }
 
-#if RECOVERY_COUNT > 0
 #ifdef VARIANT_GENERATION_TRADES
 #define START(state, is_late) ((state) & ~AWAITS_CHECK)
 #else
 #define START(state, is_late) (((state) & ~AWAITS_CHECK) | ((is_late) * AWAITS_CHECK))
 #endif
 
+#if RECOVERY_COUNT > 0
 active proctype start_generations() {
   byte partition, recovery_count, unqueried;
   bool is_late;

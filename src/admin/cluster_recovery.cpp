@@ -265,7 +265,9 @@ void ClusterRecovery::start_next_generation(bool is_routing_compared) {
 
 void ClusterRecovery::recover_nodes() {
   convert_nodes(/*is_routing_compared=*/false);
-  apply_logged_public_keys(config_, logs_.get_plan().source, config_);
+  const protocol::Registry registry = read_logged_registry(config_, logs_.get_plan().source);
+  apply_logged_public_keys(registry, config_);
+  if (registry.count_partitions() > 1) config_.halted_generation = config_.generation;
   config::save_recovered_config(config_);
   // Otherwise each host's import does it.
   if (!options_.are_directories_copied) list_recovery_in_archives(config_);

@@ -38,11 +38,18 @@ Partitions query_partitions(MarketClient& market) {
   return partitions;
 }
 
-// One of the latest day.
+// Whether it trades, or could resume without a check. Its table is then the market's.
+bool has_current_table(const LoggedRoutes& logged) {
+  return !requires_market_check({AdminAction::kResume}, logged.state.day.state,
+                                logged.state.is_routing_unsettled);
+}
+
+// One of the latest day, and if possible one with the current table.
 const LoggedRoutes& find_latest(const Partitions& partitions) {
-  return std::ranges::max_element(partitions, {},
-                                  [](const auto& item) { return get_day(item.second); })
-      ->second;
+  const auto get_rank = [](const auto& item) {
+    return std::pair(get_day(item.second), has_current_table(item.second));
+  };
+  return std::ranges::max_element(partitions, {}, get_rank)->second;
 }
 
 void require_all_partitions(const MarketClient& market) {
@@ -150,6 +157,7 @@ bool complete_earlier_closes(MarketClient& market, Partitions& partitions,
     return get_day(logged) <= last_day && logged.state.is_routing_unsettled;
   };
   if (!has_partition(partitions, is_late)) return false;
+  if (!has_current_table(latest)) require_all_partitions(market);
   market.run_step([&](OperatorClient& client) {
     const LoggedRoutes& logged = partitions.at(get_partition(client));
     if (is_late(logged)) log_checked_closes(client, logged.state, last_day);
@@ -200,10 +208,7 @@ CheckedNumbers check_market_before_close(MarketClient& market, std::uint64_t clo
 
 CheckedNumbers check_market_before_resume(MarketClient& market) {
   Partitions partitions = query_partitions(market);
-  const bool needs_check = has_partition(partitions, [](const LoggedRoutes& logged) {
-    return requires_market_check({AdminAction::kResume}, logged.state.day.state,
-                                 logged.state.is_routing_unsettled);
-  });
+  const bool needs_check = has_partition(partitions, std::not_fn(has_current_table));
   if (needs_check) require_all_partitions(market);
   const RouteTable differences = find_market_differences(market, partitions, 0);
   if (!differences.empty() || has_partition(partitions, has_moves)) require_equal_days(partitions);

@@ -89,7 +89,10 @@ void wait_for_staging_nodes(const fs::path& staging_directory) {
 }
 
 // It also finds a command that ran during the copy, and a cluster.toml that is out of date.
-void check_agreement(std::span<const std::unique_ptr<OperatorClient>> clients) {
+// Without a lost partition, no close or resume can end a difference in the day, the trading state
+// or the routing, so `replaces_lost` accepts those. Returns whether all partitions of the market
+// agree.
+bool check_agreement(std::span<const std::unique_ptr<OperatorClient>> clients, bool replaces_lost) {
   MarketClient market(clients);
   const std::vector<Json> statuses = market.collect_results([](OperatorClient& client) {
     const std::uint64_t index = get_value(client.query_registry({}).state.last_index);
@@ -103,11 +106,15 @@ void check_agreement(std::span<const std::unique_ptr<OperatorClient>> clients) {
     }
   }
   const Json status = make_market_status(statuses);
+  auto disagreement = status.at("disagreements").begin();
   for (const Json& problem : status.at("problems")) {
     if (problem.at("condition") != "agreement") continue;
+    const Json& topic = (disagreement++)->at("topic");
+    if (replaces_lost && (topic == "day" || topic == "trading" || topic == "routing")) continue;
     throw std::runtime_error(fmt::format("nothing was added: with partition {} as the new one, {}",
                                          clients.size() - 1, format_value(problem.at("message"))));
   }
+  return status.at("disagreements").empty() && status.at("partitions").size() == clients.size();
 }
 
 fs::path get_staging_directory(const OperatorOptions& options, std::uint64_t partition) {
@@ -127,7 +134,8 @@ AdminCommand make_addition(const ClusterConfig& config) {
           .key = crypto::compute_digest({config.cluster_id})};
 }
 
-void seed_log(OperatorOptions options, const ClusterConfig& staging,
+// Returns the result of check_agreement().
+bool seed_log(OperatorOptions options, const ClusterConfig& staging, bool replaces_lost,
               const StateCopier& copy_state) {
   const fs::path runtime_directory = staging.directory / staging.settings.socket_directory;
   LocalCluster nodes(staging, {.log_directory = runtime_directory});
@@ -137,10 +145,11 @@ void seed_log(OperatorOptions options, const ClusterConfig& staging,
   clients.push_back(std::make_unique<OperatorClient>(options));
   copy_state(*clients.front(), *clients.back());
   clients.back()->wait_until_durable();
-  check_agreement(clients);
+  const bool is_compared = check_agreement(clients, replaces_lost);
   clients.clear();
   if (!nodes.stop_nodes()) throw std::runtime_error("the new nodes did not stop cleanly");
   fs::remove_all(runtime_directory);
+  return is_compared;
 }
 
 }  // namespace
@@ -219,10 +228,16 @@ void add_partition(const OperatorOptions& options, const ClusterPlan& plan, bool
   wait_for_staging_nodes(staging_directory);
   fs::remove_all(staging_directory);
   try {
-    const ClusterConfig config = create_cluster(staging_directory, plan);
+    ClusterConfig config = create_cluster(staging_directory, plan);
     const ClusterConfig staging = make_staging_config(config);
     config::save_cluster_config(staging);
-    seed_log(options, staging, copy_state);
+    if (!seed_log(options, staging, replaces_lost, copy_state)) {
+      config.halted_generation = config.generation;
+      spdlog::warn(
+          "partition {} starts halted, because the others differ or are not all in DIR. Once all "
+          "run, use `slotlog resume`, which names any close that must come first",
+          plan.settings.partition);
+    }
     config::save_cluster_config(config);
     if (!plan.replica_hosts.empty())
       replace_file_durably(staging_directory / kBundleMarkerName, {});

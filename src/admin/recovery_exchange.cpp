@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "config/config_file.h"
 #include "config/layout.h"
+#include "config/market.h"
 #include "config/membership_store.h"
 #include "migrate/migration.h"
 #include "storage/format/state_files.h"
@@ -61,6 +62,8 @@ void export_local_replicas(const config::ClusterConfig& config,
   copy.directory = std::filesystem::absolute(directory);
   // An absolute path would make recovery lock the nodes of the host that it runs on.
   copy.settings.socket_directory = config::Settings().socket_directory;
+  // Otherwise nothing may show that an excerpt of partition 0 is of a market.
+  if (config::count_partitions(config.directory) > 1) copy.halted_generation = copy.generation;
   const auto replicas = make_reporting_storage_options(config);
   for (const link::PeerIdentity& node : list_local_nodes(config)) {
     const std::filesystem::path excerpt_directory = config::get_data_directory(copy, node);
@@ -170,7 +173,7 @@ void import_recovery(config::ClusterConfig config, const std::filesystem::path& 
     if (!imports.empty() && !imports.contains(id)) continue;
     if (!has_files(config::get_data_directory(recovered, {link::Role::kReplica, get_value(id)})))
       continue;
-    apply_logged_public_keys(recovered, id, config);
+    apply_logged_public_keys(read_logged_registry(recovered, id), config);
     break;
   }
   for (const link::PeerIdentity& node : list_local_nodes(config)) {

@@ -67,17 +67,19 @@ void list_recovery(const storage::Options& options) {
 
 }  // namespace
 
-void apply_logged_public_keys(const config::ClusterConfig& log_config, protocol::ReplicaId replica,
-                              config::ClusterConfig& config) {
+protocol::Registry read_logged_registry(const config::ClusterConfig& log_config,
+                                        protocol::ReplicaId replica) {
   storage::Options options = config::make_storage_options(log_config, replica);
   options.firm_count = protocol::kMaxFirmCount;
-  const storage::Inspection inspection =
-      storage::inspect_replica(options, storage::SegmentCatalog(options.data_directory));
+  return storage::inspect_replica(options, storage::SegmentCatalog(options.data_directory))
+      .table.get_registry();
+}
+
+void apply_logged_public_keys(const protocol::Registry& registry, config::ClusterConfig& config) {
   for (const link::Role role : config::kKeyRoles) {
     std::vector<crypto::PublicKey>& keys = config.public_keys[protocol::get_value(role)];
     for (std::uint32_t id = 0; id < protocol::kMaxFirmCount; ++id) {
-      const crypto::PublicKey* key =
-          inspection.table.get_registry().find_key(config::find_key_owner({role, id}).value());
+      const crypto::PublicKey* key = registry.find_key(config::find_key_owner({role, id}).value());
       if (key == nullptr) continue;
       if (id < keys.size() && (keys[id] == *key || is_former_key(config, {role, id}, *key)))
         continue;

@@ -5,6 +5,7 @@
 #include "base/file_io.h"
 #include "config/cluster_config.h"
 #include "memnode/state_record.h"
+#include "protocol/registry.h"
 #include "storage/format/options.h"
 
 // What recovery in one directory and its exchange between hosts both do to stopped nodes.
@@ -23,10 +24,12 @@ void reset_memnode(const config::ClusterConfig& config, protocol::MemnodeId id);
 void retain_log_for_engine(const config::ClusterConfig& config, protocol::ReplicaId id);
 // Lowers retain-from-index to 1 if it names a snapshot that the generation of `config` made void.
 void reset_void_retention_limit(const config::ClusterConfig& config, protocol::ReplicaId id);
-// Gives `config` each client's key that the log of `replica` has set. That replica is stopped, in
-// the directory and generation of `log_config`.
-void apply_logged_public_keys(const config::ClusterConfig& log_config, protocol::ReplicaId replica,
-                              config::ClusterConfig& config);
+// At the end of the log of `replica`, which is stopped, in the directory and generation of
+// `log_config`.
+[[nodiscard]] protocol::Registry read_logged_registry(const config::ClusterConfig& log_config,
+                                                      protocol::ReplicaId replica);
+// Gives `config` each client's key that `registry` has.
+void apply_logged_public_keys(const protocol::Registry& registry, config::ClusterConfig& config);
 // Tells the archive of each stopped replica of this host which entries the generation of `config`
 // has made void. A failure is only logged, because the replica repeats this at its start.
 void list_recovery_in_archives(const config::ClusterConfig& config);

@@ -201,9 +201,56 @@ def test_copies_of_three_days_get_the_latest_table(market: Market, tmp_path: Pat
     key_path.rename(cluster.directory / "keys" / "operator-0.key")
     market.start_partitions(0, 1, 2)
     assert [market.submit_order(partition, 0) for partition in (owner, third)] == [True, False]
+    cluster.read_output("halt")
+    market.stop_partitions(owner)
+    assert_failure(cluster.run_command("close-day", "--timeout", 3), 2, "does not answer")
+    market.start_partitions(owner)
     close_day(market)
     assert list_owners(market, 3) == [owner] * 3
     market.wait_for_disagreements()
+
+
+def test_lost_partition_is_replaced_beside_a_late_one(market: Market, tmp_path: Path) -> None:
+    cluster, copy = market.cluster, tmp_path / "copy"
+    market.start(2)
+    site = copy_client_files(cluster.directory, tmp_path / "second-site", 2)
+    cluster.read_output("add-partition", "--partition", 2)
+    market.start_partitions(2)
+    copy_partition(market, copy, 1)
+    move_key(market, 0)
+    close_day(market)
+    copy_partition(market, copy, 0)
+    market.stop_partitions(0, 1, 2)
+    cluster.directory = site
+    cluster.read_output("promote", "--standby", copy, "--omit-missing-partitions")
+    market.start_partitions(0, 1)
+    cluster.read_output("add-partition", "--partition", 2, "--replace-lost")
+    market.start_partitions(2)
+    assert not market.submit_order(2, 0)
+    check_late_partition(market)
+    assert market.submit_order(2, 0)
+
+
+@pytest.mark.parametrize("evidence", ["directory", "log"])
+def test_first_partition_of_a_former_cluster_is_recovered_halted(cluster: Cluster, tmp_path: Path,
+                                                                 evidence: str) -> None:
+    cluster.start()
+    cluster.commit_orders(1)
+    cluster.stop_nodes(*reversed(NODES))
+    backup = Path(shutil.copytree(cluster.directory, tmp_path / "backup"))
+    cluster.start_nodes(*NODES)
+    cluster.read_output("add-partition", "--partition", 1)
+    cluster.stop_nodes(*reversed(NODES))
+    if evidence == "directory":
+        (cluster.directory / "partition-1").rename(backup / "partition-1")
+        cluster.directory = backup
+    else:
+        shutil.rmtree(cluster.directory / "partition-1")
+    excerpt = tmp_path / "excerpt"
+    cluster.read_output("recover", "--partition", 0, "--export", excerpt)
+    assert "starts halted" in cluster.run_command("recover", "--confirm", directory=excerpt).stdout
+    cluster.read_output("recover", "--partition", 0, "--import", excerpt)
+    assert cluster.read_config()["halted_generation"] == 2
 
 
 def test_key_with_padding_is_refused(market: Market, tmp_path: Path) -> None:
