@@ -15,7 +15,7 @@ from harness.released_data import extract_fixture, start_recording_engines
 from harness.storage import flip_bit, hash_stored_files, list_segments, wait_until_verified
 from harness.waiting import wait_until
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 VERSION_FIELD = struct.Struct("<I")
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
