@@ -132,6 +132,9 @@ TEST_P(StoppedLog, FollowerEchoesOnlyInAViewThatItsLeaderHasSealed) {
 }
 
 TEST_P(StoppedLog, ReturningPartnerAcknowledgesNoOrderThatItMissed) {
+  // No fetched batch commits before the pair has started.
+  parameters_.checkpoint_interval_bytes = 1 << 20;
+  parameters_.buffer_bytes = 64 << 20;
   start_cluster();
   get_replica(kOtherFollower).kill_process();
   commit_orders(300);
@@ -141,9 +144,15 @@ TEST_P(StoppedLog, ReturningPartnerAcknowledgesNoOrderThatItMissed) {
     acknowledgment_count += envelope.source == make_address(kOtherFollower) &&
                             envelope.destination == cluster_->clients[0].get_address() &&
                             is_acknowledgment(envelope);
-    return true;
+    return envelope.source != make_address(kLeader) ||
+           envelope.destination != make_address(kOtherFollower) ||
+           envelope.bytes[0] != kMessageType<PeerMessage, FetchResponse> ||
+           is_member(get_status(kOtherFollower).view, kOtherFollower);
   });
   get_replica(kOtherFollower).start_process();
+  wait_until("the pair works", [&] {
+    return is_member(get_status(kLeader).view, kOtherFollower) && get_status(kLeader).is_live;
+  });
   wait_for_replication();
   cluster_->run_for(10ms);
   EXPECT_EQ(acknowledgment_count, 0U);
