@@ -10,11 +10,13 @@ namespace slotlog::storage {
 namespace {
 
 // A level ends only this fraction of the reserve above its threshold, so that it does not flap.
+// The margin is at most one segment, because retention may be unable to free more.
 constexpr std::uint64_t kHysteresisDivisor = 4;
 
 DiskLevel choose_level(const DiskSpace& space, DiskLevel previous, const Options& options) {
   const auto is_below = [&](DiskLevel level, std::uint64_t threshold) {
-    const std::uint64_t margin = options.disk_reserve_bytes / kHysteresisDivisor;
+    const std::uint64_t margin =
+        std::min(options.disk_reserve_bytes / kHysteresisDivisor, options.segment_bytes);
     return space.headroom_bytes <= threshold + (previous >= level ? margin : 0);
   };
   if (is_below(DiskLevel::kFull, 0)) return DiskLevel::kFull;
