@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <deque>
+
 #include "engine_store/replica_reserve.h"
 
 namespace slotlog::engine {
@@ -32,6 +34,7 @@ class OutputRecomputer::Replay final : private StateListener {
         request_(request),
         manifest_(request->manifest),
         import_index_(request->import_index),
+        output_limit_(request->output_limit),
         end_mark_(end_mark),
         snapshot_(std::move(request->snapshot)),
         chain_digest_(request->output),
@@ -170,13 +173,27 @@ class OutputRecomputer::Replay final : private StateListener {
                           index <= manifest_.certified_index;
     if (!is_wrong && (listed == nullptr || !listed->is_complete) &&
         index > manifest_.trimmed_index && index <= manifest_.certified_index) {
-      return unverified_.push_back(std::move(segment));
+      return hold_segment(std::move(segment));
     }
     std::filesystem::remove(segment.path);
     if (!is_wrong) return;
     throw std::runtime_error(
         fmt::format("this program does not reproduce the certified output of the entries {} to {}",
                     name.first_index, index));
+  }
+
+  // The oldest one that it holds exceeds the limit, so that retention records where it has trimmed.
+  void hold_segment(WrittenSegment segment) {
+    unverified_bytes_ += segment.index.name.output_size;
+    unverified_.push_back(std::move(segment));
+    while (unverified_.size() > 1 &&
+           unverified_[1].index.name.last_index <= output_limit_.last_expirable_index &&
+           unverified_bytes_ - unverified_.front().index.name.output_size >
+               output_limit_.max_bytes) {
+      unverified_bytes_ -= unverified_.front().index.name.output_size;
+      std::filesystem::remove(unverified_.front().path);
+      unverified_.pop_front();
+    }
   }
 
   void pass_segment(WrittenSegment segment) {
@@ -191,6 +208,7 @@ class OutputRecomputer::Replay final : private StateListener {
   std::weak_ptr<Recomputation> request_;
   const Manifest manifest_;
   const std::uint64_t import_index_;
+  const OutputLimit output_limit_;
   const OutputMark end_mark_;
   // Of the replay, while the state machine has the live state.
   ByteVector snapshot_;
@@ -205,7 +223,8 @@ class OutputRecomputer::Replay final : private StateListener {
   OutputMap<OutputBlock> blocks_;
   std::optional<SegmentWriter> writer_;
   // They await the comparison with `end_mark_`.
-  std::vector<WrittenSegment> unverified_;
+  std::deque<WrittenSegment> unverified_;
+  std::uint64_t unverified_bytes_ = 0;
 };
 
 OutputRecomputer::OutputRecomputer(Context& context, StateMachine& state_machine,

@@ -23,6 +23,7 @@ struct Recomputation {
   // At the time of the request.
   Manifest manifest;
   std::uint64_t import_index = 0;
+  OutputLimit output_limit;
 
   // Written by the applying thread. Each segment has been verified, and precedes the last state.
   Mailbox<WrittenSegment> segments;

@@ -106,6 +106,7 @@ void RecomputationPlanner::store_results(MonotonicTime now) {
 void RecomputationPlanner::create_request(const protocol::EngineLedger& ledger) {
   const auto request = std::make_shared<Recomputation>();
   request->manifest = store_->get_manifest();
+  request->output_limit = output_limit_;
   request->import_index = get_value(ledger.import_index);
   // The newest snapshot before the newest unobtainable segment, whose entries the replica retains.
   // An older one then is the next deficit.

@@ -18,6 +18,7 @@ class RecomputationPlanner {
   void poll_plan(const protocol::EngineLedger& ledger, MonotonicTime now);
   // Publishes what the store lacks. poll_plan() does that too.
   void update_deficit();
+  void set_output_limit(const OutputLimit& limit) { output_limit_ = limit; }
   // True until the replay has ended or has proved impossible.
   [[nodiscard]] bool is_pending() const { return request_ && !is_exhausted_; }
   [[nodiscard]] std::uint64_t get_segment_count() const { return segment_count_; }
@@ -46,6 +47,7 @@ class RecomputationPlanner {
   // The store's version that `deficit_` describes.
   std::uint64_t store_version_ = 0;
   Deficit deficit_;
+  OutputLimit output_limit_;
   std::uint64_t segment_count_ = 0;
   std::shared_ptr<Recomputation> request_;
   // `deficit_` at the creation of `request_`.

@@ -82,12 +82,15 @@ std::size_t SnapshotManager::run_pass(MonotonicTime now) {
   const bool is_tick = now >= tick_time_;
   if (is_tick) tick_time_ = now + kTickInterval;
   try {
+    if (now >= retry_time_ && std::exchange(has_missing_path_, false))
+      store_.create_missing_directories();
     if (is_tick && now >= retry_time_) run_tick(now);
     if (now >= retry_time_) importer_.poll_merge();
     if (now >= retry_time_) work_count += mirror_.poll_mirror(get_ledger(), now);
   } catch (const std::system_error& error) {
     context_->report_event(fmt::format("cannot maintain snapshots: {}", error.what()));
     retry_time_ = now + kDiskRetryDelay;
+    has_missing_path_ = error.code() == std::errc::no_such_file_or_directory;
   }
   const std::uint64_t index = context_->applied_index.load();
   if (std::exchange(observed_index_, index) != index || now < retry_time_ || has_pending_work()) {
@@ -440,13 +443,16 @@ void SnapshotManager::mark_damaged_segments() {
 void SnapshotManager::apply_retention() {
   const std::uint64_t trim_limit =
       has_archive() ? read_output_trim_limit(context_->directory) : UINT64_MAX;
-  if (const std::uint64_t limit = context_->options.output_retention_bytes;
-      limit != kRetainOutputByDay) {
-    store_.trim_output(limit, UINT64_MAX, trim_limit);
-  } else {
-    store_.trim_output(kEarlierDaysOutputBytes, context_->previous_day_first_index.load(),
-                       trim_limit);
-  }
+  const bool is_by_day = context_->options.output_retention_bytes == kRetainOutputByDay;
+  const std::uint64_t max_bytes =
+      is_by_day ? kEarlierDaysOutputBytes : context_->options.output_retention_bytes;
+  const std::uint64_t first_kept_index =
+      is_by_day ? context_->previous_day_first_index.load() : UINT64_MAX;
+  store_.trim_output(max_bytes, first_kept_index, trim_limit);
+  const OutputLimit limit{max_bytes,
+                          std::min(std::max<std::uint64_t>(first_kept_index, 1) - 1, trim_limit)};
+  store_.trim_missing_output(limit);
+  planner_.set_output_limit(limit);
   planner_.update_deficit();
   // A replica that is recovering understates its durable index.
   std::optional<LogIndex> durable_index;

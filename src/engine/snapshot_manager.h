@@ -164,6 +164,7 @@ class SnapshotManager {
   std::uint64_t observed_index_ = 0;
   // After a disk error.
   MonotonicTime retry_time_{};
+  bool has_missing_path_ = false;
   ring::ReadBuffer read_buffer_{link::kMaxRecordBytes};
   PollingThread thread_;
 };

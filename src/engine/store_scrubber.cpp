@@ -37,6 +37,7 @@ void StoreScrubber::poll_scrub(MonotonicTime now) {
 
 // A cycle can take hours, so missing files are looked for separately.
 void StoreScrubber::check_files() {
+  store_->create_missing_directories();
   for (const StoredSnapshot& snapshot : std::vector(store_->get_manifest().snapshots)) {
     static_cast<void>(store_->load_snapshot(snapshot.get_index()));
   }

@@ -55,14 +55,21 @@ EngineStore::EngineStore(fs::path directory, const config::ClusterConfig& config
   storage::check_cluster(manifest_.cluster, config.get_cluster_id(),
                          storage::get_manifest_path(directory_).string());
   manifest_.partition_settings = {config.settings.partition, config.settings.hash_partition_count};
+  create_directories_durably(directory_);
   remove_partial_files(directory_);
-  // An output directory without the marker would count as that of release 0.2.0.
-  create_directories_durably(get_file_path(directory_, FileKind::kSnapshot, 0).parent_path());
-  write_format_marker(directory_);
-  create_directories_durably(get_file_path(directory_, FileKind::kOutput, 0).parent_path());
+  create_missing_directories();
   load_indexes();
   discard_void_data(config);
   save_manifest();
+}
+
+// An output directory without the marker would count as that of release 0.2.0.
+void EngineStore::create_missing_directories() const {
+  // Without `directory_`, another process could take the lock that this one holds.
+  if (!fs::exists(directory_)) return;
+  create_directories_durably(get_file_path(directory_, FileKind::kSnapshot, 0).parent_path());
+  write_format_marker(directory_);
+  create_directories_durably(get_file_path(directory_, FileKind::kOutput, 0).parent_path());
 }
 
 void EngineStore::load_indexes() {
@@ -518,6 +525,28 @@ void EngineStore::trim_output(std::uint64_t max_bytes, std::uint64_t first_kept_
     unlist_segments(0, manifest_.trimmed_index);
     return remove_segment_files(0, manifest_.trimmed_index);
   }
+}
+
+// The size of a segment that no source has is unknown, so that of the largest one stands for it.
+void EngineStore::trim_missing_output(const OutputLimit& limit) {
+  if (manifest_.segments.empty() || output_.awaits_index()) return;
+  const SegmentName& oldest = manifest_.segments.front().name;
+  const std::uint64_t last_index = oldest.first_index - 1;
+  if (last_index <= manifest_.trimmed_index || last_index > limit.last_expirable_index ||
+      oldest.last_index > manifest_.certified_index) {
+    return;
+  }
+  std::uint64_t stored_bytes = 0;
+  std::uint64_t largest_size = 0;
+  for (const StoredSegment& segment : manifest_.segments) {
+    stored_bytes += segment.name.output_size;
+    largest_size = std::max(largest_size, segment.name.output_size);
+  }
+  const auto index = output_.find_index(oldest.first_index);
+  if (!index || index->previous == ObjectDigest{} || stored_bytes + largest_size <= limit.max_bytes)
+    return;
+  manifest_.trimmed_index = last_index;
+  ++version_;
 }
 
 }  // namespace slotlog::engine

@@ -28,6 +28,8 @@ class EngineStore {
   [[nodiscard]] StoredOutput& get_output() { return output_; }
   void report_event(std::string_view text) const { report_event_(text); }
   [[nodiscard]] std::uint64_t get_disk_reserve_bytes() const { return disk_reserve_bytes_; }
+  // Creates `snapshots` and `output` again, if they were removed.
+  void create_missing_directories() const;
   void save_manifest();
   // For the migration of a directory whose output is certified up to `certified_index`.
   void mark_migrated(std::uint64_t certified_index);
@@ -82,6 +84,9 @@ class EngineStore {
   // Those that end above `trim_limit` await the archive, which it requests in the manifest.
   void trim_output(std::uint64_t max_bytes, std::uint64_t first_kept_index,
                    std::uint64_t trim_limit = UINT64_MAX);
+  // Counts the output before the oldest segment as trimmed, if no source has it and `limit` leaves
+  // no room for it.
+  void trim_missing_output(const OutputLimit& limit);
   // Sets ArchivingState::settled_index to the certified index.
   void mark_settled(std::uint64_t last_missing_index);
 

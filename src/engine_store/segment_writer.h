@@ -25,6 +25,12 @@ struct WrittenSegment {
   std::filesystem::path path;
 };
 
+// Retention deletes the oldest segments that exceed `max_bytes` and end by `last_expirable_index`.
+struct OutputLimit {
+  std::uint64_t max_bytes = UINT64_MAX;
+  std::uint64_t last_expirable_index = 0;
+};
+
 // Writes one segment's kOutput file. Only write_buffer() uses the disk, and it can be repeated
 // after a std::system_error.
 class SegmentWriter {

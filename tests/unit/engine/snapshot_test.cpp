@@ -276,6 +276,33 @@ TEST_F(SnapshotTest, AWipedEngineAwaitsNoOutputThatThePeersHaveDeleted) {
   EXPECT_THAT(list_output_indexes(2), ElementsAre(301, 401));
 }
 
+TEST_F(SnapshotTest, AWipedEngineRecomputesNoExpiredOutput) {
+  options_.output_retention_bytes = 250'000;
+  start_engines();
+  commit_up_to(550);
+  for (const std::uint32_t replica : {0, 1})
+    run_until([&] { return list_output_indexes(replica).size() == 2; });
+  wipe_host(2, 0);
+  int restore_count = 0;
+  hosts_[2].machine.on_restore = [&] { ++restore_count; };
+  start_engine(2);
+  wait_until_healthy(2);
+  EXPECT_THAT(list_output_indexes(2), ElementsAre(301, 401));
+  EXPECT_EQ(restore_count, 1);
+}
+
+TEST_F(SnapshotTest, RemovedDirectoriesAreRepaired) {
+  start_engines();
+  commit_up_to(250);
+  for (const char* name : {"snapshots", "output"}) {
+    std::filesystem::rename(get_engine_directory(2) / name, config_.directory / name);
+  }
+  commit_up_to(350);
+  run_until([&] { return exists(get_snapshot_path(2, 300)) && exists(get_output_path(2, 1)); });
+  wait_until_healthy(2);
+  read_output_without(0);
+}
+
 TEST_F(SnapshotTest, ASubscriberMirrorsTheCertifiedFiles) {
   start_engines();
   commit_up_to(350);
