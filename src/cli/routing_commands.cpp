@@ -5,7 +5,6 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <fstream>
 #include <regex>
-#include <sstream>
 
 #include "admin/key_moves.h"
 #include "base/errors.h"
@@ -68,20 +67,16 @@ protocol::RouteTable read_moves(const std::filesystem::path& path, bool is_hex) 
   constexpr std::size_t kMaxLineSize = 8 * kMaxRoutingKeySize;
   std::ifstream file(path);
   if (!file || is_directory(path)) throw InputError(fmt::format("cannot open {}", path.string()));
-  std::string text(
-      skip_byte_order_mark(std::string(std::istreambuf_iterator(file), {}), path.string()));
-  boost::replace_all(text, "\r\n", "\n");
-  std::ranges::replace(text, '\r', '\n');
+  const std::string text(std::istreambuf_iterator<char>{file}, {});
   const std::regex row(
       R"re((?:"((?:[^"]|"")*)"|([^",;\t]*?))\s*[,;\t]\s*("?)([0-9]{1,9}|partition)\3[\s,;]*)re",
       std::regex::icase);
   protocol::RouteTable moves;
-  std::istringstream lines(text);
   std::size_t line_number = 0;
-  for (std::string line; std::getline(lines, line);) try {
+  for (std::string& line : split_table_lines(text, path.string())) try {
       ++line_number;
       boost::trim(line);
-      if (line.find_first_not_of(",;\"") == std::string::npos) continue;
+      if (line.empty()) continue;
       std::smatch match;
       const bool is_row = line.size() <= kMaxLineSize && std::regex_match(line, match, row);
       const bool is_header = is_row && boost::iequals(match.str(4), "partition");

@@ -22,6 +22,17 @@ std::string describe_replicas(const ClientStatistics& statistics) {
   return fmt::format("{}", fmt::join(problems, "; "));
 }
 
+// Another group's links may keep the client available while those of `group` are refused.
+std::string describe_connect_failures(const client::LinkGroup& group) {
+  std::string text;
+  for (const protocol::ReplicaId replica : protocol::kReplicaIds) {
+    if (const auto failure = group.get_channel(replica).get_connect_failure()) {
+      text += "; " + client::describe_failure(*failure);
+    }
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string_view describe_status(SubmitStatus status) {
@@ -140,7 +151,7 @@ std::string Client::explain_refusal(SessionHandle session) const {
                          state.get_named_day(), day);
     }
     return "the session's open has not committed" +
-           (is_available() ? ""
+           (is_available() ? describe_connect_failures(linked.get_group())
                            : fmt::format(": fewer than two replicas are ready ({})",
                                          describe_replicas(get_statistics())));
   }

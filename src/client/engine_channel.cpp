@@ -111,13 +111,14 @@ void EngineChannel::dial_engine(const Slot& slot) {
       *config, config::make_credentials(config_, identity, slot.reader_key));
   if (channel_) return channel_->dial_with(credentials);
   // The credentials report only an address that differs from the initial one.
-  const link::ConnectorOptions options{
+  link::ConnectorOptions options{
       .endpoint = config::get_engine_endpoint(config_->get_initial_config(),
                                               config->get_transport(identity.role), engine_),
       .peer = {link::Role::kEngine, get_value(engine_)},
       .link_index = link::kOutputLinkIndex,
       .network = {.packet_io = config::get_packet_io(*config, identity.role,
                                                      {link::Role::kReplica, get_value(engine_)})}};
+  options.network.use_datagrams = config::make_network_options(config->settings).use_datagrams;
   channel_.emplace(credentials, options, *poller_);
 }
 

@@ -7,10 +7,12 @@
 
 #include "base/quorum_value.h"
 #include "client/engine_channel.h"
+#include "client/log_source.h"
 #include "client/resumption.h"
 #include "config/config_file.h"
 #include "config/key_file.h"
 #include "config/key_owner.h"
+#include "config/layout.h"
 #include "link/polling_loop.h"
 
 namespace slotlog {
@@ -27,6 +29,14 @@ constexpr Duration kIdlePollInterval = std::chrono::milliseconds(100);
 // Covers connecting, and an engine's reconnection after it has restored a snapshot.
 constexpr Duration kStallGracePeriod = std::chrono::seconds(1);
 
+// Only the log has the current gateway key: its rotation does not reach a gateway's cluster.toml.
+crypto::SecretKey load_reader_key(const config::ClusterConfig& config, protocol::KeyOwner reader) {
+  const link::PeerIdentity identity = config::make_identity(reader);
+  return reader.role == protocol::KeyRole::kGateway
+             ? config::read_key_file(config::get_key_path(config, identity))
+             : config::load_secret_key(config, identity);
+}
+
 std::string describe_void_output(const OutputStream& stream) {
   return fmt::format(
       "sequence {} of {} does not continue output generation {}: `slotlog accept-build` has "
@@ -40,8 +50,8 @@ std::string describe_void_output(const OutputStream& stream) {
 class OutputReader::Implementation {
  public:
   explicit Implementation(const OutputReaderOptions& options)
-      : config_(std::make_shared<config::LiveConfig>(
-            config::load_cluster_config(options.cluster_directory))),
+      : config_(std::make_shared<config::LiveConfig>(client::choose_quorum_transport(
+            config::load_cluster_config(options.cluster_directory)))),
         polling_loop_(poller_, {.mode = config_->get_config()->settings.idle_mode}),
         max_index_(options.is_durable ? protocol::LogIndex{} : OutputStream::kNoIndexLimit) {
     for (const protocol::ReplicaId engine : protocol::kReplicaIds) {
@@ -68,9 +78,8 @@ class OutputReader::Implementation {
         config_->get_initial_config(), options.from_generation,
         client::find_previous_index(options),
         fmt::format("sequence {} of {}", options.from_sequence, source.description));
-    OutputStreamTable::Slot& slot = streams_.add_stream(
-        options,
-        config::load_secret_key(*config_->reload_config(), config::make_identity(source.reader)));
+    OutputStreamTable::Slot& slot =
+        streams_.add_stream(options, load_reader_key(*config_->reload_config(), source.reader));
     for (EngineChannel& channel : channels_) channel.open_stream(slot);
     return OutputStreamHandle{slot.stream.get_id()};
   }

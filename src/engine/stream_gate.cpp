@@ -6,7 +6,8 @@ namespace slotlog::engine {
 namespace {
 
 constexpr long kMaxStreamsPerFirm = 256;
-constexpr long kMaxStreamsPerOtherKey = 4096;
+// Two full links, or more than the connections of one gateway.
+constexpr long kMaxStreamsPerOtherKey = 2 * protocol::kMaxOutputStreamsPerLink;
 // Five times a signature check. The burst lets a firm open 2,500 streams at once.
 constexpr Duration kOpenCharge = std::chrono::microseconds(400);
 constexpr Duration kMaxBurst = std::chrono::seconds(1);

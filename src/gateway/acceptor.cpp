@@ -1,5 +1,6 @@
 #include "gateway/acceptor.h"
 
+#include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
 #include "base/errors.h"
@@ -9,6 +10,7 @@ namespace {
 
 // Bounds the kernel's memory per connection, which it would otherwise raise to several megabytes.
 constexpr int kSocketBufferBytes = 256 * 1024;
+constexpr Duration kCertificateRetryInterval = std::chrono::seconds(1);
 const Disconnection kConnectionLimit{Cause::kConnectionLimit,
                                      "the gateway has too many connections"};
 
@@ -20,7 +22,7 @@ Acceptor::Acceptor(ConnectionContext& context, UserDirectory& users, WorkerSelec
       listener_(context.options->endpoint, link::TcpTimers::kSystemDefault),
       verifier_(users, context.options->login_thread_count, [this] { epoll_.interrupt_wait(); }),
       connections_([this](ConnectionId id) { forget_source(id); }) {
-  reload_certificate();
+  reload_certificate(MonotonicTime::clock::now());
   listener_.set_socket_option(SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
   listener_.set_socket_option(SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
   // Edge-triggered, so that a failure such as EMFILE is retried only at the next event or timer.
@@ -33,7 +35,7 @@ Acceptor::Acceptor(ConnectionContext& context, UserDirectory& users, WorkerSelec
 void Acceptor::run_pass() {
   if (!has_work_) epoll_.wait_for_events(connections_.get_timer_time());
   const MonotonicTime now = MonotonicTime::clock::now();
-  if (now >= connections_.get_timer_time()) reload_certificate();
+  if (now >= connections_.get_timer_time()) reload_certificate(now);
   // One per pass, so that a flood of connections cannot evict a login before it is read.
   has_work_ = accept_connection();
   has_work_ |= connections_.receive_input(now, [] {}) > 0;
@@ -86,20 +88,36 @@ void Acceptor::close_connections() {
   connections_.send_output(MonotonicTime::clock::now());
 }
 
-void Acceptor::reload_certificate() try {
+void Acceptor::reload_certificate(MonotonicTime now) try {
   const GatewayOptions& options = *context_->options;
   if (!options.tls_certificate_path || !options.tls_key_path) return;
   std::error_code ignored_error;
   const std::array write_times{
       std::filesystem::last_write_time(*options.tls_certificate_path, ignored_error),
       std::filesystem::last_write_time(*options.tls_key_path, ignored_error)};
-  if (std::exchange(tls_write_times_, write_times) == write_times && tls_server_) return;
-  tls_server_ = TlsServer(*options.tls_certificate_path, *options.tls_key_path);
+  if (std::exchange(tls_write_times_, write_times) == write_times && tls_server_ &&
+      now < tls_retry_time_)
+    return;
+  TlsServer server(*options.tls_certificate_path, *options.tls_key_path);
+  if (const std::time_t time = std::time(nullptr); !server.is_valid_at(time)) {
+    const std::string message =
+        fmt::format("the chain in {} is valid only from {:%FT%TZ} to {:%FT%TZ}",
+                    options.tls_certificate_path->string(), fmt::gmtime(server.get_start_time()),
+                    fmt::gmtime(server.get_expiry_time()));
+    if (tls_server_ && tls_server_->is_valid_at(time)) throw InputError(message);
+    spdlog::warn("{}", message);
+  }
+  tls_server_ = std::move(server);
+  tls_retry_time_ = MonotonicTime::max();
+  tls_error_.clear();
   context_->statistics->certificate_expiry_time = tls_server_->get_expiry_time();
   spdlog::info("using the TLS certificate {}", options.tls_certificate_path->string());
 } catch (const InputError& error) {
   if (!tls_server_) throw;
-  spdlog::warn("keeping the previous TLS certificate: {}", error.what());
+  tls_retry_time_ = now + kCertificateRetryInterval;
+  if (std::exchange(tls_error_, error.what()) != error.what()) {
+    spdlog::warn("keeping the previous TLS certificate: {}", error.what());
+  }
 }
 
 }  // namespace slotlog::gateway

@@ -33,14 +33,17 @@ class Acceptor {
   bool evict_connection();
   void handle_authentication(ConnectionId id, const Authentication& authentication);
   void forget_source(ConnectionId id);
-  // Keeps the present certificate if the new files are invalid.
-  void reload_certificate();
+  // Keeps the present certificate while the new files are invalid, and reads them again each
+  // second.
+  void reload_certificate(MonotonicTime now);
 
   ConnectionContext* context_;
   WorkerSelector select_worker_;
   std::optional<TlsServer> tls_server_;
   // Of the certificate and the key, when they were last read.
   std::array<std::filesystem::file_time_type, 2> tls_write_times_{};
+  MonotonicTime tls_retry_time_ = MonotonicTime::max();
+  std::string tls_error_;
   link::ListeningSocket listener_;
   link::Epoll epoll_;
   LoginVerifier verifier_;

@@ -171,7 +171,9 @@ void Connection::handle_authentication(const Authentication& authentication) {
     return close_connection(*rejection);
   }
   login_.account = std::get<Account>(authentication);
-  login_.counters = &context_->statistics->get_firm_counters(login_.account.output.firm);
+  const OutputStreamOptions& output = login_.account.output;
+  login_.counters = &context_->statistics->get_firm_counters(
+      output.public_stream.empty() ? std::optional(output.firm) : std::nullopt);
 }
 
 void Connection::start_login(WorkerQueues& queues, LatencyHistogram& latency) {

@@ -4,7 +4,7 @@
 
 namespace slotlog::gateway {
 
-FirmCounters& Statistics::get_firm_counters(std::uint32_t firm) {
+FirmCounters& Statistics::get_firm_counters(std::optional<std::uint32_t> firm) {
   const std::lock_guard lock(mutex_);
   return counters_by_firm_[firm];
 }
@@ -32,7 +32,8 @@ std::string Statistics::format_metrics() const {
                      stalled_stage_count > 0 ? 1 : 0);
   if (const std::time_t time = certificate_expiry_time; time != 0) {
     metrics.add_metric("gateway_certificate_expiry_seconds",
-                       "The Unix time at which the TLS certificate expires.", time);
+                       "The Unix time at which the first certificate of the TLS chain expires.",
+                       time);
   }
   LatencyCounts latency;
   for (const LatencyHistogram& histogram : answer_latencies) histogram.add_counts(latency);
@@ -59,7 +60,8 @@ std::string Statistics::format_metrics() const {
     metrics.start_family(name, help);
     const std::lock_guard lock(mutex_);
     for (const auto& [firm, counters] : counters_by_firm_) {
-      metrics.add_sample(fmt::format(R"(firm="{}")", firm), (counters.*counter).load());
+      metrics.add_sample(fmt::format(R"(firm="{}")", firm ? std::to_string(*firm) : "none"),
+                         (counters.*counter).load());
     }
   };
   add_firms("gateway_users", "Users that are logged in.", &FirmCounters::user_count);

@@ -30,8 +30,8 @@ class Statistics {
   explicit Statistics(const GatewayOptions& options)
       : answer_latencies(options.worker_count), connection_limit_(options.max_connection_count) {}
 
-  // The result is valid as long as this object.
-  [[nodiscard]] FirmCounters& get_firm_counters(std::uint32_t firm);
+  // Without `firm`, those of the users of public streams. They are valid as long as this object.
+  [[nodiscard]] FirmCounters& get_firm_counters(std::optional<std::uint32_t> firm);
   void count_disconnection(Cause cause, bool is_logged_in);
 
   [[nodiscard]] std::uint64_t sum_counters(Counter FirmCounters::*counter) const;
@@ -55,7 +55,7 @@ class Statistics {
   CauseCounters rejection_counts_{};
   CauseCounters disconnection_counts_{};
   mutable std::mutex mutex_;
-  std::map<std::uint32_t, FirmCounters> counters_by_firm_;
+  std::map<std::optional<std::uint32_t>, FirmCounters> counters_by_firm_;
 };
 
 }  // namespace slotlog::gateway

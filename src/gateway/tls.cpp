@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <openssl/err.h>
 
+#include <algorithm>
 #include <array>
 #include <system_error>
 
@@ -18,6 +19,12 @@ std::string take_openssl_error() {
   if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
   const char* reason = ERR_reason_error_string(code);
   return reason != nullptr ? reason : "unknown error";
+}
+
+std::time_t convert_time(const ASN1_TIME* time) {
+  std::tm fields{};
+  ASN1_TIME_to_tm(time, &fields);
+  return ::timegm(&fields);
 }
 
 }  // namespace
@@ -44,12 +51,14 @@ TlsServer::TlsServer(const std::filesystem::path& certificate_path,
     throw InputError(fmt::format("{} is not the unencrypted PEM key of {}: {}", key_path.string(),
                                  certificate_path.string(), take_openssl_error()));
   }
-}
-
-std::time_t TlsServer::get_expiry_time() const {
-  std::tm time{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(SSL_CTX_get0_certificate(context_.get())), &time);
-  return ::timegm(&time);
+  const auto add_period = [this](const X509* certificate) {
+    start_time_ = std::max(start_time_, convert_time(X509_get0_notBefore(certificate)));
+    expiry_time_ = std::min(expiry_time_, convert_time(X509_get0_notAfter(certificate)));
+  };
+  add_period(SSL_CTX_get0_certificate(context));
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, &chain);
+  for (int index = 0; index < sk_X509_num(chain); ++index) add_period(sk_X509_value(chain, index));
 }
 
 TlsSession::TlsSession(const TlsServer& server) : session_(SSL_new(server.context_.get())) {

@@ -2,6 +2,7 @@
 
 #include <ctime>
 #include <filesystem>
+#include <limits>
 #include <string>
 
 #include "base/bytes.h"
@@ -15,12 +16,19 @@ class TlsServer {
   // Throws InputError.
   TlsServer(const std::filesystem::path& certificate_path, const std::filesystem::path& key_path);
 
-  [[nodiscard]] std::time_t get_expiry_time() const;
+  // The period in which every certificate of the chain is valid.
+  [[nodiscard]] std::time_t get_start_time() const { return start_time_; }
+  [[nodiscard]] std::time_t get_expiry_time() const { return expiry_time_; }
+  [[nodiscard]] bool is_valid_at(std::time_t time) const {
+    return start_time_ <= time && time <= expiry_time_;
+  }
 
  private:
   friend class TlsSession;
 
   link::OpenSslPointer<SSL_CTX, SSL_CTX_free> context_;
+  std::time_t start_time_ = 0;
+  std::time_t expiry_time_ = std::numeric_limits<std::time_t>::max();
 };
 
 // The server's end of one TLS connection. It has no I/O, so the work of a call is bounded by its

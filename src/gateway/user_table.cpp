@@ -2,13 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/tokenizer.hpp>
 #include <charconv>
 #include <set>
-#include <sstream>
 
 #include "base/errors.h"
+#include "base/text_encoding.h"
 #include "config/layout.h"
 #include "gateway/gateway_key.h"
 #include "gateway/market_users.h"
@@ -23,22 +24,35 @@ namespace {
 using namespace protocol;
 using Fields = std::vector<std::string>;
 
-Fields split_line(const std::string& line) {
+Fields split_line(const std::string& line, char separator) {
   using Separator = boost::escaped_list_separator<char>;
   Fields fields;
-  for (const std::string& field : boost::tokenizer<Separator>(line, Separator("", ",", "\""))) {
+  for (const std::string& field :
+       boost::tokenizer<Separator>(line, Separator("", {separator}, "\""))) {
     fields.push_back(boost::trim_copy(field));
   }
   return fields;
 }
 
-void check_header(const Fields& header) {
+// A spreadsheet's locale selects it.
+char find_separator(const std::string& header_line) {
+  const std::size_t position = header_line.find_first_of(",;\t");
+  return position == std::string::npos ? ',' : header_line[position];
+}
+
+Fields parse_header(const std::string& line) {
+  Fields header = split_line(boost::to_lower_copy(line), find_separator(line));
   std::multiset<std::string> columns(header.begin(), header.end());
+  columns.erase("");
   if (columns.erase("name") != 1 || columns.erase("firm") != 1 || columns.erase("session") > 1 ||
       columns.erase("allow") > 1 || !columns.empty()) {
+    constexpr std::size_t kMaxQuotedSize = 200;
     throw InputError(
-        "expected a header with the columns name and firm, and optionally session and allow");
+        fmt::format("expected a header with the columns name and firm, optionally session and "
+                    "allow, and no other; found {:?}",
+                    line.substr(0, kMaxQuotedSize)));
   }
+  return header;
 }
 
 std::uint32_t parse_number(std::string_view column, const std::string& text, std::uint32_t end) {
@@ -69,6 +83,8 @@ GatewayUserChange parse_user(const Fields& header, const Fields& fields) {
     } else if (column == "allow" && !field.empty()) {
       change.sets_networks = true;
       change.networks = parse_networks(field);
+    } else if (!field.empty()) {
+      throw InputError(fmt::format("the column of '{}' has no name in the header", field));
     }
   }
   return change;
@@ -139,24 +155,19 @@ class ImportPlan {
 std::vector<GatewayUserChange> plan_import(admin::MarketClient& market,
                                            const std::filesystem::path& path,
                                            const std::string& text) {
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  std::vector<std::string> lines = split_table_lines(text, path.string());
+  if (lines.empty()) lines.emplace_back();
   ImportPlan plan(market);
-  std::size_t line_number = 0;
+  std::size_t line_number = 1;
   try {
-    std::istringstream lines(
-        text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0));
-    std::string line;
-    std::getline(lines, line);
-    const Fields header = split_line(line);
-    line_number = 1;
-    check_header(header);
-    for (++line_number; std::getline(lines, line); ++line_number) {
-      if (!boost::trim_copy(line).empty()) plan.add_user(parse_user(header, split_line(line)));
+    const Fields header = parse_header(lines.front());
+    const char separator = find_separator(lines.front());
+    for (++line_number; line_number <= lines.size(); ++line_number) {
+      const std::string& line = lines[line_number - 1];
+      if (!line.empty()) plan.add_user(parse_user(header, split_line(line, separator)));
     }
   } catch (const InputError& error) {
-    throw InputError(fmt::format("{}{}: {}", path.string(),
-                                 line_number == 0 ? "" : fmt::format(", line {}", line_number),
-                                 error.what()));
+    throw InputError(fmt::format("{}, line {}: {}", path.string(), line_number, error.what()));
   }
   return plan.changes;
 }

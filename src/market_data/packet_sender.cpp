@@ -57,7 +57,7 @@ FileDescriptor open_udp_socket(const link::SocketAddress& address) {
 }
 
 // A connected socket would fail a send for each ICMP error, so only the route is checked that way.
-PacketSender::PacketSender(const PublisherOptions& options) {
+PacketSender::PacketSender(const PublisherOptions& options) : options_(options) {
   for (const link::NetworkEndpoint& endpoint : options.destinations) {
     const std::string name = link::format_endpoint(endpoint);
     const link::SocketAddress address = link::resolve_endpoint(endpoint);
@@ -71,6 +71,13 @@ PacketSender::PacketSender(const PublisherOptions& options) {
     if (destinations_.empty()) source_address_ = source;
     destinations_.push_back({name, address, open_sending_socket(address, options)});
   }
+}
+
+// The socket holds the interface's index, which changes if the interface is created again.
+void PacketSender::reopen_socket(Destination& destination) const try {
+  destination.socket = open_sending_socket(destination.address, options_);
+} catch (const std::runtime_error& error) {
+  spdlog::debug("cannot reopen the socket to {}: {}", destination.name, error.what());
 }
 
 void PacketSender::send_packets(std::span<const Packet> packets) {
@@ -100,6 +107,7 @@ void PacketSender::send_packets(std::span<const Packet> packets) {
         destination.report_time = now + kReportInterval;
         spdlog::warn("cannot send to {}: {}; {} packets dropped so far", destination.name,
                      error.message(), destination.dropped_count);
+        if (error != std::errc::resource_unavailable_try_again) reopen_socket(destination);
       }
       break;
     }

@@ -32,6 +32,9 @@ class PacketSender {
     MonotonicTime report_time{};
   };
 
+  void reopen_socket(Destination& destination) const;
+
+  PublisherOptions options_;
   std::vector<Destination> destinations_;
   link::SocketAddress source_address_;
   // For sendmmsg().

@@ -33,6 +33,16 @@ ByteSpan get_host_bytes(const link::SocketAddress& address) {
              : bytes.subspan(offsetof(sockaddr_in6, sin6_addr), sizeof(in6_addr));
 }
 
+// Makes the control message of a received datagram select its local address as the answer's source,
+// and leaves the interface to the routing table.
+void select_answer_source(msghdr& message) {
+  cmsghdr* header = CMSG_FIRSTHDR(&message);
+  if (header == nullptr) return;
+  const std::size_t offset = header->cmsg_level == IPPROTO_IP ? offsetof(in_pktinfo, ipi_ifindex)
+                                                              : offsetof(in6_pktinfo, ipi6_ifindex);
+  std::memset(CMSG_DATA(header) + offset, 0, sizeof(int));
+}
+
 }  // namespace
 
 RequestServer::RequestServer(const PublisherOptions& options,
@@ -45,7 +55,11 @@ RequestServer::RequestServer(const PublisherOptions& options,
       limiter_(options.request_rate) {
   link::SocketAddress address = link::resolve_endpoint(endpoint_);
   socket_ = open_udp_socket(address);
-  if (::bind(socket_.get(), address.get_pointer(), address.length) != 0 ||
+  const bool is_ipv4 = address.storage.ss_family == AF_INET;
+  constexpr int kEnabled = 1;
+  if (::setsockopt(socket_.get(), is_ipv4 ? IPPROTO_IP : IPPROTO_IPV6,
+                   is_ipv4 ? IP_PKTINFO : IPV6_RECVPKTINFO, &kEnabled, sizeof(kEnabled)) != 0 ||
+      ::bind(socket_.get(), address.get_pointer(), address.length) != 0 ||
       ::getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&address.storage),
                     &address.length) != 0) {
     throw_system_error("listen for requests on " + link::format_endpoint(endpoint_));
@@ -66,9 +80,16 @@ RequestServer::~RequestServer() {
 
 bool RequestServer::serve_request() {
   Header request;
-  link::SocketAddress source{.length = sizeof(sockaddr_storage)};
-  const ssize_t size = ::recvfrom(socket_.get(), &request, sizeof(request), MSG_TRUNC,
-                                  reinterpret_cast<sockaddr*>(&source.storage), &source.length);
+  link::SocketAddress source;
+  iovec part{&request, sizeof(request)};
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(in6_pktinfo))> control{};
+  msghdr message{.msg_name = &source.storage,
+                 .msg_namelen = sizeof(source.storage),
+                 .msg_iov = &part,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t size = ::recvmsg(socket_.get(), &message, MSG_TRUNC);
   if (size != sizeof(request)) return size >= 0;
   // A flood of one source then never takes the lock that the feed needs.
   if (!limiter_.try_charge(get_host_bytes(source), MonotonicTime::clock::now())) return true;
@@ -80,8 +101,10 @@ bool RequestServer::serve_request() {
     std::memcpy(answer_.data(), &packet->header, sizeof(Header));
     copy_bytes(packet->blocks, answer_.data() + sizeof(Header));
   }
+  part = {answer_.data(), answer_.size()};
+  select_answer_source(message);
   // The consumer repeats a request whose answer is lost.
-  ::sendto(socket_.get(), answer_.data(), answer_.size(), 0, source.get_pointer(), source.length);
+  ::sendmsg(socket_.get(), &message, 0);
   return true;
 }
 

@@ -83,6 +83,22 @@ TEST_P(HandshakeTest, DialerRejectsAnAcceptorWithAnotherKey) {
   expect_refusal(firm, FailureReason::kWrongAcceptor, "replica-0");
 }
 
+TEST_P(HandshakeTest, WrongAcceptorIsFinalOnlyAfterALaterCheckOfTheMembership) {
+  firm.find_public_key = [](const PeerIdentity&) {
+    return make_test_key({Role::kReplica, 1}).get_public_key();
+  };
+  std::atomic<MonotonicTime> check_time = MonotonicTime::clock::now();
+  firm.check_membership = [&](bool /*has_failed*/) { return check_time.load(); };
+  start_listener();
+  const Connector connector = make_connector(firm);
+  wait_until([&] { return connector.get_last_failure().has_value(); });
+  EXPECT_EQ(connector.get_last_failure()->reason, FailureReason::kKeysOutdated);
+  wait_until([&] {
+    check_time = MonotonicTime::clock::now();
+    return connector.get_last_failure()->reason == FailureReason::kWrongAcceptor;
+  });
+}
+
 TEST_P(HandshakeTest, DialerRejectsAnOversizedRing) {
   start_listener({.choose_ring_sizes = [](const LinkRequest&) {
     return RingSizes{kMinRingBytes, 2 * kMaxRingBytes};
