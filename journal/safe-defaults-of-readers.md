@@ -26,17 +26,18 @@ The C API has no default replica, so only its documentation changed.
 | The command sets the existing flag, and waits for the gateways' reports | Chosen |
 
 Without the wait, an order on the old connection could commit for 200 ms after the command had returned. Each gateway now reports the last
-disconnection that its order stages have applied. The command ignores a gateway that has been silent for 3 s, because a crashed one would
-otherwise block every change. So an order stage that notices a pause of 1 s holds its orders until the next query has ended, at most about 200 ms later.
+disconnection that its order stages have applied. The first version ignored a gateway that had been silent for 3 s. An independent test
+showed that a gateway without the rotated key is silent too, so the command now fails for one that last had users, unless an option says that it has stopped.
+An order stage that notices a pause of 1 s holds its orders until the next query has ended, at most about 200 ms later.
 It cannot wait for an answer, because a gateway without the current gateway key gets none, and must keep its connections.
-A gateway that can submit orders but not query the replicas therefore keeps a removed user's connection.
+A gateway that can submit orders but not query the replicas therefore keeps a removed user's connection, and the command says so.
 A new user's entry has no flag, because a starting gateway reads every disconnection with a query of its own.
 
 ## Costs
 
 - A quorum takes three times the log's bandwidth, and needs two replicas. It needs the network addresses of all three.
 - A durable service's output stops while two disks stall, or one beside a failed replica.
-- A change of a known user takes up to 200 ms longer, and 3 s after a gateway's crash.
+- A change of a known user takes up to 200 ms longer. After a gateway's crash it needs `--ignore-unreachable-gateways`, until that gateway restarts or an hour has passed.
 
 The publisher's latency over an `OutputReader` without `is_durable`, from `bench/cluster/measure_market_data.py --rate 20000` with and without
 `--no-durable`, alternately. All processes shared 4 cores and used shared memory, and the log was on a virtual disk. Other work kept the 32-core host at a load of 56,

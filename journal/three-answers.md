@@ -30,7 +30,8 @@ It is `decide_value()` in `src/base/quorum_value.h`, and needs no clock.
   So on such a stream the value stays a lower bound, and `tail` opens a second stream for the end.
 - **The start of a trimmed log.** Starts do not converge, so two different answers would stay undecided beside a crash. After 1 s, or at once if the third
   replica refuses connections, the higher one counts. Without the third replica, that is the first entry that two can deliver.
-  A liar can still move the median between the correct starts by one entry per attempt, so `tail` and `export` take the highest start from their eighth attempt on.
+  A liar can still move the median between the correct starts by one entry per attempt, so after eight such attempts `tail` and `export` take the lowest of those attempts' highest starts.
+  The first version took the eighth attempt's highest, which a liar could choose.
 - **`set-rules` and `accept-build`** take the logged builds and the first void index from all three replicas.
 
 ## Not yet fetched is not trimmed
@@ -43,7 +44,7 @@ cause of its wait, but each reader would have had to interpret it. An engine is 
 - A stream at the end of the output needs a third answer if the first two differ. With one engine down and another far behind, logins and
   publishers wait until that one has caught up. They used to start at its old position.
 - On a trimmed log whose two answering replicas have different starts, a reader beside a paused replica starts 1 s later.
-- While a backfill waits for a peer that is down or silent, a reader of an older entry at that replica times out instead of getting the error.
+- While a backfill waits for a peer that is down or silent, that replica withholds its start. If the other peer has trimmed the range, that ends 30 s after the last progress. Until then `tail` and `export` without a start may time out.
 - No message path changed.
 
 ## Limits and leads

@@ -57,6 +57,7 @@ class ReplicaHistory final : public LogHistory {
 
   void find_start() {
     std::uint64_t index = 1;
+    client::StartSelector selector;
     for (int attempt = 1;; ++attempt) {
       try {
         const std::uint64_t timestamp_ns = read_entries(index).front().timestamp_ns;
@@ -64,7 +65,7 @@ class ReplicaHistory final : public LogHistory {
         return;
       } catch (const IndexNotRetainedError& error) {
         if (attempt == client::kMaxStartAttempts) throw;
-        index = std::max(index, client::select_start_index(error, attempt));
+        index = std::max(index, selector.select_start_index(error));
         if (index <= last_index_) continue;
         // The log was trimmed beyond `last_index_` after that was read.
         if (index <= read_committed_index()) throw;

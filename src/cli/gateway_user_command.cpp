@@ -67,6 +67,8 @@ class GatewayUserCommand final : public SharedStateCommand {
             .add_flag("--keep-connection", keeps_connection_,
                       "A new password or --allow applies only to the next login")
             .exclude_option(disconnect);
+    parser.add_flag("--ignore-unreachable-gateways", ignores_unreachable_gateways_,
+                    "Succeed although a gateway that had users has not confirmed the change");
     parser.add_flag("--remove", removes_user_, "Remove the user")
         .exclude_option(keep_connection)
         .exclude_option(firm)
@@ -123,9 +125,12 @@ class GatewayUserCommand final : public SharedStateCommand {
     return wait_for_gateways(market, change);
   }
 
-  static admin::Json wait_for_gateways(admin::MarketClient& market,
-                                       const protocol::GatewayUserChange& change) {
-    if (change.disconnects) market.run_step(gateway::wait_for_disconnection);
+  admin::Json wait_for_gateways(admin::MarketClient& market,
+                                const protocol::GatewayUserChange& change) const {
+    if (!change.disconnects) return {};
+    market.run_step([this](const admin::OperatorClient& client) {
+      gateway::wait_for_disconnection(client, ignores_unreachable_gateways_);
+    });
     return {};
   }
 
@@ -158,6 +163,7 @@ class GatewayUserCommand final : public SharedStateCommand {
   std::optional<std::string> networks_;
   bool disconnects_user_ = false;
   bool keeps_connection_ = false;
+  bool ignores_unreachable_gateways_ = false;
   bool removes_user_ = false;
 };
 

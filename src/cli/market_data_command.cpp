@@ -108,6 +108,7 @@ class MarketDataCommand final : public MarketCommand {
     if (subscriber_id_) identity = {link::Role::kSubscriber, *subscriber_id_};
     if (reader_id_) identity = {link::Role::kReader, *reader_id_};
     options_.key_name = link::format_identity(identity);
+    spdlog::info("reading the stream with the key {}", options_.key_name);
     install_shutdown_handler();
     market_data::Publisher publisher(options_);
     if (const auto endpoint = publisher.get_request_endpoint()) {

@@ -174,6 +174,7 @@ class TailCommand final : public MarketCommand {
     if (range_.since_ns && options_.from_index > 0) {
       options_.from_index = find_first_index(*audit::open_replica_history(options_, timeout_));
     }
+    client::StartSelector selector;
     for (int attempt = 1;; ++attempt) {
       try {
         print_log();
@@ -182,8 +183,7 @@ class TailCommand final : public MarketCommand {
       } catch (const IndexNotRetainedError& error) {
         if (from_index_ || range_.since_ns || has_printed_ || attempt == client::kMaxStartAttempts)
           throw;
-        options_.from_index =
-            std::max(options_.from_index, client::select_start_index(error, attempt));
+        options_.from_index = std::max(options_.from_index, selector.select_start_index(error));
         spdlog::info("the log is trimmed; starting at index {}", options_.from_index);
       }
     }
@@ -300,6 +300,7 @@ class TailCommand final : public MarketCommand {
       if (!follows_ && last_index == kNoLastIndex) {
         last_index = subscriber.get_committed_index().value_or(kNoLastIndex);
       }
+      check_start(subscriber);
       // A reader that has seen enough, such as `head`, is not an error.
       if (!print_entries(entries, last_index)) break;
       if (!entries.empty()) {
@@ -348,6 +349,17 @@ class TailCommand final : public MarketCommand {
       spdlog::warn("replica-{} sent an entry below index {} that differs from the other replicas'",
                    replica, subscriber.get_next_index());
     }
+  }
+
+  // Without a third answer, the start that tail has selected may be a liar's.
+  void check_start(const Subscriber& subscriber) const {
+    const std::optional<std::uint64_t> last_index = subscriber.get_committed_index();
+    if (from_index_ || range_.since_ns || has_printed_ || !last_index) return;
+    if (subscriber.get_next_index() > options_.from_index || options_.from_index - 1 <= *last_index)
+      return;
+    throw std::runtime_error(fmt::format(
+        "a replica reports that its log starts at index {}, but the log ends at index {}",
+        options_.from_index, *last_index));
   }
 
   void check_progress(const Subscriber& subscriber) {

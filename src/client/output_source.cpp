@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "config/key_file.h"
 #include "config/key_owner.h"
 #include "config/layout.h"
 
@@ -49,11 +50,21 @@ OutputSource select_output_source(const OutputStreamOptions& options) {
 }
 
 link::PeerIdentity select_public_stream_key(const config::ClusterConfig& config) {
+  std::optional<link::PeerIdentity> unusable_reader;
   for (link::PeerIdentity reader{link::Role::kReader, 0};
        reader.id < config.get_public_keys(reader.role).size(); ++reader.id) {
-    if (exists(config::get_key_path(config, reader))) return reader;
+    if (!exists(config::get_key_path(config, reader))) continue;
+    try {
+      static_cast<void>(config::load_secret_key(config, reader));
+      return reader;
+    } catch (const InputError&) {
+      // `rotate-key --public-key` leaves the former file.
+      unusable_reader = reader;
+    }
   }
-  return {link::Role::kSubscriber, 0};
+  const link::PeerIdentity subscriber{link::Role::kSubscriber, 0};
+  return exists(config::get_key_path(config, subscriber)) ? subscriber
+                                                          : unusable_reader.value_or(subscriber);
 }
 
 }  // namespace slotlog::client

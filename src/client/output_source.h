@@ -21,7 +21,7 @@ struct OutputSource {
 // Throws InputError for an invalid name or number, and for a key that may not read that output.
 [[nodiscard]] OutputSource select_output_source(const OutputStreamOptions& options);
 
-// The default key of a public stream: that of the lowest reader whose key file the directory of
+// The default key of a public stream: that of the lowest reader whose current key the directory of
 // `config` has. Without one it is subscriber-0, which also reads every firm's orders.
 [[nodiscard]] link::PeerIdentity select_public_stream_key(const config::ClusterConfig& config);
 

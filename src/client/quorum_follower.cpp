@@ -144,12 +144,14 @@ std::array<std::optional<std::uint64_t>, kReplicaCount> list_committed_indexes(
   return reports;
 }
 
-// While the correct replicas' starts differ, a liar can raise the median by one entry per attempt.
-std::uint64_t select_start_index(const IndexNotRetainedError& error, int attempt_count) {
+std::uint64_t StartSelector::select_start_index(const IndexNotRetainedError& error) {
   const auto* quorum_error = dynamic_cast<const QuorumTrimError*>(&error);
-  return quorum_error != nullptr && attempt_count >= kMaxStartAttempts / 2
-             ? quorum_error->get_highest_first_index()
-             : error.get_first_index();
+  const std::uint64_t start = error.get_first_index();
+  if (quorum_error == nullptr) return start;
+  if (upper_bound_ <= start) *this = {};
+  const std::uint64_t highest_start = quorum_error->get_highest_first_index();
+  upper_bound_ = attempt_count_ == 0 ? highest_start : std::min(upper_bound_, highest_start);
+  return ++attempt_count_ >= kMaxStartAttempts / 2 ? upper_bound_ : start;
 }
 
 void check_quorum_failures(std::span<const LogSource> sources, std::uint64_t next_index) {

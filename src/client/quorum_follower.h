@@ -22,9 +22,19 @@ class QuorumTrimError : public IndexNotRetainedError {
 // For a reader of the oldest retained entry. The start of a log that is being trimmed may move
 // between two subscriptions.
 inline constexpr int kMaxStartAttempts = 16;
-// Where to subscribe after `attempt_count` subscriptions have failed, the last one with `error`.
-[[nodiscard]] std::uint64_t select_start_index(const IndexNotRetainedError& error,
-                                               int attempt_count);
+
+// Selects where such a reader subscribes next. While the correct replicas' starts differ, a liar
+// can raise the reported start by one entry per attempt. The highest start of each such attempt is
+// a correct replica's, so after several the reader continues at the lowest of those.
+class StartSelector {
+ public:
+  [[nodiscard]] std::uint64_t select_start_index(const IndexNotRetainedError& error);
+
+ private:
+  std::uint64_t upper_bound_ = 0;
+  // The successive attempts that have stayed below `upper_bound_`.
+  int attempt_count_ = 0;
+};
 
 // Throws SubscriptionError if two replicas cannot deliver it. If they report different starts, it
 // first waits briefly for the third.

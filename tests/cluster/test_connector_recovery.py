@@ -4,9 +4,9 @@ import json
 import os
 import re
 import subprocess
+import time
 import urllib.request
 from pathlib import Path
-from typing import Any
 
 import pytest
 
@@ -158,23 +158,25 @@ def test_feed_resumes_on_an_interface_that_is_created_again(cluster: Cluster,
         "packets"] > 100, "the interface carries heartbeats")
 
 
-def wait_until_open(reader: Any, streams: list[Any]) -> None:
-    def have_opened() -> bool:
-        reader.wait(0.05)
-        statuses = {reader.get_stream_state(stream).status.name for stream in streams}
-        assert "REJECTED" not in statuses
-        return statuses == {"OPEN"}
-
-    wait_until(have_opened, "the streams have opened")
+@on_shared_memory
+def test_former_key_of_a_reader_is_not_the_default(cluster: Cluster, tmp_path: Path) -> None:
+    start_exchange(cluster)
+    public_key = cluster.run_command("generate-key", directory=tmp_path / "new.key").stdout.strip()
+    cluster.read_output("rotate-key", "reader-0", "--public-key", public_key)
+    cluster.read_output("tail", "--stream", "itch", "--timeout", TIMEOUT_SECONDS)
 
 
 @on_shared_memory
 def test_subscribers_key_reads_over_4096_streams(cluster: Cluster,
                                                  monkeypatch: pytest.MonkeyPatch) -> None:
     start_exchange(cluster)
+    deadline = time.monotonic() + 2 * TIMEOUT_SECONDS
     with load_package(cluster, monkeypatch).OutputReader(cluster.directory) as reader:
-        wait_until_open(reader, [reader.open_stream(0, key_name="subscriber-0")
-                                 for _ in range(4100)])
+        for stream in [reader.open_stream(0, key_name="subscriber-0") for _ in range(4100)]:
+            while (status := reader.get_stream_state(stream).status.name) == "OPENING":
+                assert time.monotonic() < deadline
+                reader.wait(0.05)
+            assert status == "OPEN"
 
 
 @on_network

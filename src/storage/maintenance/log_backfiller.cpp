@@ -65,7 +65,8 @@ void LogBackfiller::select_probed_gap() {
 void LogBackfiller::poll_backfill(MonotonicTime now) {
   now_ = now;
   run_step();
-  may_lower_start_ = is_pending_ && is_extending_log();
+  may_lower_start_ =
+      is_pending_ && is_extending_log() && (trimmed_end_ != range_end_ || is_advancing(now));
 }
 
 void LogBackfiller::run_step() try {
@@ -112,9 +113,10 @@ void LogBackfiller::check_query() {
   const auto is_awaited = [this](ReplicaId id) { return query_->is_pending(id) && !is_late_[id]; };
   if (now_ < query_time_ + kQueryTimeout && std::ranges::any_of(kReplicaIds, is_awaited)) return;
   const std::vector<ReplicaId> proposers = list_proposers();
+  const ReplicaId own_id = options_->owner.replica;
+  const auto is_trimmed = [this](ReplicaId id) { return query_->is_trimmed(id); };
+  if (std::ranges::any_of(list_peers(own_id), is_trimmed)) trimmed_end_ = range_end_;
   if (proposers.empty()) {
-    const ReplicaId own_id = options_->owner.replica;
-    const auto is_trimmed = [this](ReplicaId id) { return query_->is_trimmed(id); };
     if (is_pending_ && !query_->is_pending(own_id) &&
         std::ranges::all_of(list_peers(own_id), is_trimmed)) {
       suspend_backfill();

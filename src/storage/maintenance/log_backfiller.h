@@ -30,7 +30,8 @@ class LogBackfiller {
   // True until retention needs no older entry, or no replica has one. True again once a peer offers
   // a needed entry. Thread-safe.
   [[nodiscard]] bool is_pending() const { return is_pending_; }
-  // Whether the pending range ends at the log's start, which may therefore fall. Thread-safe.
+  // Whether the pending range ends at the log's start, which may therefore fall. If a peer has
+  // trimmed that range, this ends once the other has let it stall. Thread-safe.
   [[nodiscard]] bool may_lower_start() const { return may_lower_start_; }
   // Whether it is extending the log's start and has advanced recently.
   [[nodiscard]] bool is_advancing(MonotonicTime now) const;
@@ -70,6 +71,8 @@ class LogBackfiller {
   protocol::LogTip range_end_ = log_start_;
   std::atomic<bool> is_pending_ = log_start_ != protocol::LogTip{};
   std::atomic<bool> may_lower_start_ = is_pending_.load();
+  // The latest end of a range that a peer has reported as trimmed.
+  std::optional<protocol::LogTip> trimmed_end_;
   // The trimmer's limit at the latest restart_for_new_limit().
   protocol::LogIndex limit_ = trimmer_->get_limit();
 

@@ -267,10 +267,22 @@ TEST_F(QuorumSubscriberTest, WithoutAThirdAnswerTheHigherStartIsReported) {
   EXPECT_EQ(read_until_trimmed().get_first_index(), 40U);
 }
 
-TEST(QuorumStartTest, LaterAttemptsPassAStartThatKeepsRising) {
-  const QuorumTrimError error("", 2, 40);
-  EXPECT_EQ(select_start_index(error, 1), 2U);
-  EXPECT_EQ(select_start_index(error, kMaxStartAttempts - 1), 40U);
+TEST(StartSelectorTest, PassesAStartThatKeepsRising) {
+  StartSelector selector;
+  for (std::uint64_t start = 2; start <= 8; ++start) {
+    EXPECT_EQ(selector.select_start_index(QuorumTrimError("", start, 40)), start);
+  }
+  EXPECT_EQ(selector.select_start_index(QuorumTrimError("", 9, 40)), 40U);
+}
+
+TEST(StartSelectorTest, LiarThatEndsWithAHighStartSkipsNothing) {
+  for (std::uint64_t last_start = 2; last_start <= 8; ++last_start) {
+    StartSelector selector;
+    for (std::uint64_t start = 2; start <= last_start; ++start) {
+      EXPECT_EQ(selector.select_start_index(QuorumTrimError("", start, 40)), start);
+    }
+    EXPECT_EQ(selector.select_start_index(QuorumTrimError("", 40, 1'000'000)), 40U);
+  }
 }
 
 }  // namespace

@@ -197,6 +197,19 @@ TEST_F(Backfill, OnePeersDenialDoesNotEndIt) {
   expect_whole_log();
 }
 
+TEST_F(Backfill, SilentPeerDoesNotWithholdTheStartOnceTheOtherHasTrimmed) {
+  filter_response = [](std::size_t, std::uint64_t, ByteVector&) { return false; };
+  for (int step = 0; step < 800; ++step) run_step();
+  EXPECT_EQ(get_storage().find_start_after_trim(LogIndex{1}), std::nullopt);
+  filter_response = [](std::size_t source, std::uint64_t, ByteVector& records) {
+    records.clear();
+    return source == 1;
+  };
+  for (int step = 0; step < 800; ++step) run_step();
+  EXPECT_TRUE(get_storage().is_backfilling());
+  EXPECT_EQ(get_storage().find_start_after_trim(LogIndex{1}), log.get_tip(kBatchCount).next_index);
+}
+
 TEST_F(Backfill, EndsOnceBothPeersHaveTrimmed) {
   filter_response = [](std::size_t, std::uint64_t, ByteVector& records) {
     records.clear();
