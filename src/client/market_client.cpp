@@ -222,6 +222,21 @@ class MarketClient::Implementation {
     });
   }
 
+  [[nodiscard]] bool is_serving(std::size_t partition, SessionHandle session) const {
+    return clients_[partition].is_available() && !get_session(partition, session).has_ended();
+  }
+
+  // A recovery may make the day of the map's partition void, and the others then begin that day
+  // with another map. This keeps the map until they do.
+  void lower_map_day(SessionHandle session) {
+    std::uint64_t day = 0;
+    for (std::size_t partition = 0; partition < clients_.size(); ++partition) {
+      if (!is_serving(partition, session)) continue;
+      day = std::max<std::uint64_t>(day, clients_[partition].get_trading_day(session));
+    }
+    if (day != 0) map_day_ = std::min(map_day_, day);
+  }
+
   // Fetches from the next partition that is up and has a later day than the map.
   void check_map(MonotonicTime now) {
     check_time_ = now + kCheckInterval;
@@ -232,11 +247,12 @@ class MarketClient::Implementation {
     const auto blocked = std::ranges::find(sessions_, std::exchange(blocked_session_, {}));
     const SessionHandle session =
         blocked != sessions_.end() ? *blocked : sessions_[check_count_++ % sessions_.size()];
+    if (map_day_ != 0 && !is_serving(map_partition_, session)) lower_map_day(session);
     for (std::size_t count = 0; count < clients_.size(); ++count) {
       source_ = (source_ + 1) % clients_.size();
       const Client& source = clients_[source_];
       if (fetchers_.contains(source_) || !is_map_outdated(source_, session) ||
-          !source.is_available() || get_session(source_, session).has_ended()) {
+          !is_serving(source_, session)) {
         continue;
       }
       const Client::Implementation& client = *source.implementation_;
@@ -255,6 +271,7 @@ class MarketClient::Implementation {
       if (const client::FetchedRoutes* routes = fetcher.find_result()) {
         map_ = client::make_routing_map(map_.get_hash_partition_count(), routes->table);
         map_day_ = routes->day;
+        map_partition_ = partition;
         fetchers_.clear();
         break;
       }
@@ -278,6 +295,8 @@ class MarketClient::Implementation {
   RoutingMap map_;
   // The trading day of `map_`; 0 before the first fetch.
   std::uint64_t map_day_ = 0;
+  // The one that sent it.
+  std::size_t map_partition_ = 0;
   // By partition.
   std::map<std::size_t, client::RouteFetcher> fetchers_;
   // When the latest of them began.

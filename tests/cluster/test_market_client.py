@@ -1,15 +1,17 @@
 """A MarketClient beside a partition that accepts no new link."""
 
+import shutil
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
 from types import ModuleType
 from typing import Any
 
 import pytest
 
-from harness.cluster import Cluster
+from harness.cluster import NODES, Cluster
 from harness.python_package import load_package
-from harness.routing import start_market
+from harness.routing import start_market, start_partition
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
@@ -53,6 +55,38 @@ def test_map_comes_from_another_partition(cluster: Cluster, slotlog: ModuleType)
             cluster.read_output(step)
         with refuse_new_links(cluster):
             wait_until(lambda: find_partitions() == [1] * 8, "all have the second map")
+
+
+def test_map_of_a_void_day_is_fetched_again(cluster: Cluster, slotlog: ModuleType) -> None:
+    def has_partition(partition: int) -> bool:
+        client.wait(0.01)
+        return bool(client.find_partition("AAPL") == partition)
+
+    directory, nodes = cluster.directory / "partition-1", [f"{node}@1" for node in NODES]
+    cluster.stop_nodes(*reversed(nodes))
+    backup = Path(shutil.copytree(directory, cluster.directory.with_name("backup"),
+                                  ignore=shutil.ignore_patterns("run")))
+    start_partition(cluster, 1)
+    cluster.read_output("close-day", "--partition", 1, "--day", 1)
+    with slotlog.MarketClient(cluster.directory) as client:
+        session = client.open_session(0)
+
+        def is_accepted() -> bool:
+            client.wait(0.01)
+            return bool(client.submit(session, "ACME", b"order"))
+
+        wait_until(is_accepted, "the client has the map of day 2")
+        cluster.stop_nodes(*reversed(nodes))
+        shutil.rmtree(directory)
+        backup.rename(directory)
+        cluster.read_output("recover", "--partition", 1, "--confirm")
+        start_partition(cluster, 1)
+        cluster.read_output("move-keys", "AAPL", "--to", 1)
+        wait_until(lambda: list_statuses(client, session)[1] == "REJECTED", "the session has ended")
+        client.wait(0.01)
+        for step in ("halt", "close-day", "resume"):
+            cluster.read_output(step)
+        wait_until(lambda: has_partition(1), "the client has the new map of day 2")
 
 
 def test_superseded_session_opens_in_no_further_partition(cluster: Cluster,
