@@ -33,11 +33,11 @@ Two wrong guesses:
 | The replicas derive a halt entry | Rejected: they would also need a rule that admits no order before it, and that rule alone suffices |
 | **`cluster.toml` names the generation, and the replicas refuse orders until the log has a checked resume of it** | Chosen. `ClusterRecovery` writes it, which every path uses |
 
-`promote` and `init --from-cluster` compare the copies, and the partitions that keep running, and omit the line if the tables are equal. `recover` compares nothing.
+`promote` and `init --from-cluster` compare the copies, and the partitions that keep running, and omit the line if the tables are equal. So does `recover --partition`, in a directory from which it reaches the others.
 
 ## Costs
 
-- After `recover`, a market needs `slotlog resume`, and so every partition.
+- After `recover` of all partitions, or across hosts, a market needs `slotlog resume`, and so every partition.
 - A close or resume with unsettled routing logs one more command per partition, and waits for the disks once more. Any other command in between fails it.
 - A new section of the registry, and so disk format 4.
 

@@ -6,6 +6,7 @@
 #include <fstream>
 #include <set>
 
+#include "admin/late_partitions.h"
 #include "admin/recovery_steps.h"
 #include "base/errors.h"
 #include "base/whole_file.h"
@@ -263,11 +264,13 @@ void ClusterRecovery::start_next_generation(bool is_routing_compared) {
   config::save_recovered_config(config_);
 }
 
-void ClusterRecovery::recover_nodes() {
+void ClusterRecovery::recover_nodes(bool queries_partitions) {
   convert_nodes(/*is_routing_compared=*/false);
   const protocol::Registry registry = read_logged_registry(config_, logs_.get_plan().source);
   apply_logged_public_keys(registry, config_);
   if (registry.count_partitions() > 1) config_.halted_generation = config_.generation;
+  if (starts_halted() && queries_partitions && agrees_with_running_partitions(config_, registry))
+    config_.halted_generation = 0;
   config::save_recovered_config(config_);
   // Otherwise each host's import does it.
   if (!options_.are_directories_copied) list_recovery_in_archives(config_);

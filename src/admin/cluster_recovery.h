@@ -24,10 +24,13 @@ class ClusterRecovery {
   void start_next_generation(bool is_routing_compared);
   // The same for a cluster that keeps its nodes. cluster.toml also gets the keys of the kept log,
   // and the archives of this host's replicas learn which entries are void.
-  void recover_nodes();
-  [[nodiscard]] bool is_market_partition() const;
+  // With `queries_partitions`, it compares a market's partition with the others, if those run.
+  void recover_nodes(bool queries_partitions);
+  // After either.
+  [[nodiscard]] bool starts_halted() const { return config_.halted_generation != 0; }
 
  private:
+  [[nodiscard]] bool is_market_partition() const;
   // All steps before cluster.toml is saved.
   void convert_nodes(bool is_routing_compared);
 

@@ -1,12 +1,15 @@
 #include "admin/late_partitions.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "admin/key_moves.h"
 #include "admin/local_nodes.h"
 #include "base/errors.h"
 #include "client/route_fetcher.h"
 #include "config/key_file.h"
+#include "config/layout.h"
+#include "config/market.h"
 
 namespace slotlog::admin {
 namespace {
@@ -73,6 +76,23 @@ void find_late_partitions(std::span<const SuccessorPlan> plans, std::span<Succes
       }
     }
   }
+}
+
+bool agrees_with_running_partitions(const ClusterConfig& config,
+                                    const protocol::Registry& registry) try {
+  std::vector<ClusterConfig> others = config::load_market(config::get_market_directory(config));
+  const std::size_t partition_count = others.size();
+  std::erase_if(others, [&](const ClusterConfig& other) {
+    return other.settings.partition == config.settings.partition;
+  });
+  if (others.empty() || partition_count < registry.count_partitions()) return false;
+  return std::ranges::all_of(fetch_settled_routes(others), [&](const client::FetchedRoutes& other) {
+    return other.partition_count <= partition_count &&
+           find_differences(config, registry.get_routes().current, other.table).empty();
+  });
+} catch (const std::runtime_error& error) {
+  spdlog::warn("cannot compare the routing with the other partitions: {}", error.what());
+  return false;
 }
 
 }  // namespace slotlog::admin

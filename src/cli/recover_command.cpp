@@ -91,11 +91,11 @@ class RecoverCommand final : public MarketCommand {
       spdlog::error("nothing was changed: run the command again with --confirm to proceed");
       return ExitCode::kFailure;
     }
-    recovery.recover_nodes();
+    recovery.recover_nodes(/*queries_partitions=*/!covers_whole_market());
     fmt::print(
         "Recovered. Start the nodes, and give the new cluster.toml to every client, subscriber, "
         "engine and gateway.\n");
-    if (recovery.is_market_partition()) {
+    if (recovery.starts_halted()) {
       fmt::print(
           "This partition starts halted, because keys may have moved after the end of its log. Run "
           "`slotlog resume` once all partitions are up.\n");

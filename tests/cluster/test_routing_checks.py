@@ -130,6 +130,10 @@ def test_recovered_partition_trades_only_after_a_comparison(market: Market) -> N
     market.stop_partitions(1)
     market.start_partitions(1)
     assert market.submit_order(1, 0)
+    market.stop_partitions(1)
+    assert "halted" not in cluster.read_output("recover", "--partition", 1, "--confirm")
+    market.start_partitions(1)
+    assert market.submit_order(1, 0)
 
 
 @pytest.mark.parametrize("fault", ["is_unreachable", "lacks_operator_key"])
