@@ -111,6 +111,7 @@ campaign: configure-release
 	$(PYTHON) -m pytest tests/cluster/spare_campaign.py -n $(CLUSTER_JOBS) --stream-rate 1000
 	$(PYTHON) -m pytest tests/cluster/fault_campaign.py tests/cluster/test_checker.py \
 	  -n $(CLUSTER_JOBS) --stream-rate 1000 --campaign-seed $(SEED)
+	$(PYTHON) -m pytest tests/cluster/market_campaign.py --campaign-seed $(SEED)
 	TMPDIR=/dev/shm $(PYTHON) -m pytest tests/cluster/default_settings_campaign.py \
 	  tests/cluster/load_campaign.py tests/cluster/saturation_campaign.py \
 	  tests/cluster/repair_campaign.py tests/cluster/promise_campaign.py \

@@ -46,6 +46,7 @@ Two wrong guesses:
 With the earlier rules it fails: `unchecked_close`, `unchecked_resume` and `generation_trades`. It no longer has the property "one owner per day", because a late partition passes the
 days that it missed with the latest table, halted. Three variants of a move went with that property. A partial or reordered move is now harmless, because no close applies it.
 
-A test of this change found four more ways, all in what a new generation or a late partition took for current. Each has a file in `bugs/`.
+A test of this change found four more ways to two owners, all in what a new generation or a late partition took for current. Each has a file in `bugs/`.
+Its random campaign hit none of them in 11 seeds, with 550 steps and 43,878 probe orders, although 0.4.0 fails its first three seeds. All came from reading.
 
 Two leads are closed by this. A halt that no disk has can be lost only with a new generation. A query without a minimum now needs current answers.
