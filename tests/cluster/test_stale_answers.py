@@ -98,16 +98,14 @@ def test_three_equal_answers_need_no_view(cluster: Cluster, has_lost_power: bool
         cluster.cut_power(*NODES)
         cluster.start_nodes(*NODES)
     else:
+        # A full view would continue without memory nodes, but the one after a pair cannot start.
+        cluster.nodes["replica-2"].pause()
+        wait_until(lambda: all(cluster.get_replica_status(replica_id)["path"] == "fast_pair"
+                               for replica_id in (0, 1)), "a pair works")
         cluster.stop_nodes(*MEMNODES)
-        latest = max(map(cluster.get_replica_status, REPLICA_IDS),
-                     key=lambda status: int(status["view"]))
-        leader = cluster.nodes[f"replica-{latest['leader']}"]
-        follower_id = (latest["leader"] + 1) % len(REPLICAS)
-        leader.pause()
-        wait_until(lambda: cluster.get_replica_status(follower_id)["view"] > latest["view"],
-                   "a view change begins")
-        leader.resume()
-        wait_until(lambda: not cluster.get_status()["available"], "the leader leaves its view")
+        cluster.nodes["replica-2"].resume()
+        wait_until(lambda: not any(cluster.get_replica_status(replica_id)["live"]
+                                   for replica_id in REPLICA_IDS), "a view change begins")
     assert json.loads(cluster.read_output("show-firm", "--firm", 0))["status"] == "suspended"
     assert not cluster.get_status()["available"]
 
