@@ -20,6 +20,8 @@ constexpr std::size_t kMaxReadsPerPass = 64;
 constexpr std::size_t kMaxAttachesPerPass = 2;
 // A replica does not read a link while it verifies an Attach, so more would overrun its ring.
 constexpr std::size_t kMaxUnansweredAttaches = 64;
+// A lost Attach, or one with an outdated key, must not hold up the other sessions for longer.
+constexpr Duration kAttachAnswerTimeout = std::chrono::milliseconds(250);
 // Bounds the share of the thread that a replica can take by closing its links repeatedly.
 constexpr Duration kMinAdoptionInterval = std::chrono::milliseconds(20);
 constexpr Duration kAdoptionIntervalPerSession = std::chrono::microseconds(500);
@@ -109,7 +111,9 @@ void LinkGroup::remove_session(const LinkedSession& session) {
   const std::size_t index = session.get_group_index();
   for (Connection& connection : connections_) {
     if (index < connection.attached_count) --connection.attached_count;
-    std::erase(connection.attaching_sessions, &session.get_session());
+    std::erase_if(connection.attaching_sessions, [&](const PendingAttach& attach) {
+      return attach.session == &session.get_session();
+    });
   }
   sessions_.erase(sessions_.begin() + static_cast<std::ptrdiff_t>(index));
   visits_.erase(visits_.begin() + static_cast<std::ptrdiff_t>(index));
@@ -359,16 +363,17 @@ std::size_t LinkGroup::attach_sessions(MonotonicTime now) {
     if (connection.channel.get_link() == nullptr) continue;
     const std::size_t end =
         std::min(sessions_.size(), connection.attached_count + kMaxAttachesPerPass);
-    std::vector<const Session*>& attaching = connection.attaching_sessions;
+    std::vector<PendingAttach>& attaching = connection.attaching_sessions;
     if (connection.attached_count < end && attaching.size() == kMaxUnansweredAttaches) {
-      std::erase_if(attaching,
-                    [&](const Session* session) { return !session->is_attaching(replica); });
+      std::erase_if(attaching, [&](const PendingAttach& attach) {
+        return now >= attach.expiry_time || !attach.session->is_attaching(replica);
+      });
     }
     for (; connection.attached_count < end && attaching.size() < kMaxUnansweredAttaches;
          ++attach_count) {
       Session& session = sessions_[connection.attached_count++]->get_session();
       session.handle_connect(replica, now);
-      attaching.push_back(&session);
+      attaching.push_back({&session, now + kAttachAnswerTimeout});
     }
   }
   return attach_count;

@@ -90,6 +90,11 @@ class LinkGroup final : private MultiplexerEnvironment {
   }
 
  private:
+  struct PendingAttach {
+    const Session* session = nullptr;
+    MonotonicTime expiry_time;
+  };
+
   struct Connection {
     // Bounds the time spent on a replica that floods its ring. Requests and the passage of time add
     // credit, every read costs some, and a link without credit is not read.
@@ -97,7 +102,7 @@ class LinkGroup final : private MultiplexerEnvironment {
     // sessions_[0, attached_count) know of the current link.
     std::size_t attached_count = 0;
     // Those of them whose first Attach may still be unanswered.
-    std::vector<const Session*> attaching_sessions;
+    std::vector<PendingAttach> attaching_sessions;
     ReplicaChannel channel;
     MonotonicTime next_adoption_time{};
   };

@@ -144,7 +144,10 @@ void Voting::handle_proposal(ReplicaId source, const Propose& cut) {
       count_uncommitted() + cuts_.size() >= kMaxFollowerDepth) {
     return;
   }
-  if (context_.log_clock.is_lagging(source, cut.timestamp_ns)) {
+  // A cut that is repeated after a long stall is as old as that stall. Without memory nodes no
+  // other view can replace it.
+  if (context_.log_clock.is_lagging(source, cut.timestamp_ns) &&
+      (!is_full_view(cut.view) || registers_.has_answering_quorum())) {
     return context_.raise_suspicion(source, "its timestamp is far behind two replicas' clocks");
   }
   if (!cuts_.empty() || !vote_for_cut(cut)) cuts_.emplace_back(cut);

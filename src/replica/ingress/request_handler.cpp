@@ -7,6 +7,8 @@ using namespace protocol;
 namespace {
 
 constexpr Duration kVerificationWork = std::chrono::microseconds(100);
+// A firm's key may change again long after its first refusal on a link.
+constexpr Duration kMaxRegistryAge = std::chrono::seconds(2);
 // The state of fewer slots stays in a lane's cache.
 constexpr std::size_t kMinPrefetchedSlotCount = 512;
 
@@ -166,8 +168,9 @@ void RequestHandler::handle_request(Connection& connection, const Attach& attach
 // repeats an Attach that has no answer.
 bool RequestHandler::is_registry_current(const Connection& connection, FirmId firm) const {
   const auto found = connection.refusal_times.find(firm);
-  return catch_up_->get_caught_up_time() >=
-         (found != connection.refusal_times.end() ? found->second : now_);
+  return catch_up_->get_caught_up_time() >= (found != connection.refusal_times.end()
+                                                 ? std::max(found->second, now_ - kMaxRegistryAge)
+                                                 : now_);
 }
 
 // A pause would stop the link's other firms, so retries with an outdated key have their own limit.

@@ -82,6 +82,19 @@ TEST_P(StoppedLog, FullViewWithoutMemoryNodesOutlastsAPause) {
   }
 }
 
+// The repeated cuts have timestamps from before the outage.
+TEST_P(StoppedLog, FullViewWithoutMemoryNodesOutlastsALinkOutage) {
+  start_cluster();
+  kill_two_memnodes();
+  drop_messages<Propose>([](const Envelope& envelope, const Propose&) {
+    return envelope.destination == make_address(kOtherFollower);
+  });
+  cluster_->set_remaining_orders(5);
+  cluster_->run_for(4s);
+  get_network().heal_links();
+  commit_orders(5);
+}
+
 TEST_P(StoppedLog, FullViewEndsOnceASecondMemoryNodeAnswers) {
   start_cluster();
   cluster_->memnodes[0].kill_process();

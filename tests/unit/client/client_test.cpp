@@ -273,14 +273,12 @@ TEST_P(ClientTest, BoundsTheUnansweredAttachesOfALink) {
       sessions.push_back(client_.open_session({.firm = firm, .number = number}));
     }
   }
-  for (const SessionHandle session : sessions) wait_for_status(session, SessionStatus::kOpen);
   const auto count_attached = [&] {
     return cluster_.get_replicas().count_attached_slots(kSilentReplica);
   };
-  wait_until([&] { return count_attached() >= 64; });
-  for (int count = 0; count < 200; ++count) run_step();
-  EXPECT_EQ(count_attached(), 64U);
-  cluster_.is_silent[kSilentReplica] = false;
+  const auto start_time = std::chrono::steady_clock::now();
+  wait_until([&] { return count_attached() > 64; });
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time, 250ms);
   wait_until([&] { return count_attached() == sessions.size(); });
 }
 

@@ -236,6 +236,9 @@ TEST_F(LaneStageTest, RefusesAKeyOnlyOnceItIsCurrent) {
   now_ += 10ms;
   send_request(*link, sign_attach(*link, kSlot, 0));
   EXPECT_THAT(take_attach_statuses(*link), ElementsAre(AttachStatus::kWrongKey));
+  now_ += 3s;
+  send_request(*link, sign_attach(*link, kSlot, 0));
+  EXPECT_THAT(take_attach_statuses(*link), IsEmpty());
 }
 
 TEST_F(LaneStageTest, ReadsTheOrdersThatPrecedeTheCloseOfALink) {
