@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "client/fresh_agreement.h"
+#include "client/log_source.h"
 #include "config/link_setup.h"
 #include "link/polling_loop.h"
 
@@ -20,10 +21,11 @@ RouteFetcher::RouteFetcher(const config::ClusterConfig& config,
                            const link::Credentials& credentials, link::Poller& poller,
                            const RouteQuery& query)
     : query_(query), requires_freshness_(query.min_day == 0 && query.min_command_count == 0) {
+  const config::ClusterConfig quorum_config = choose_quorum_transport(config);
   for (const ReplicaId replica : kReplicaIds) {
     const link::PeerIdentity node{link::Role::kReplica, get_value(replica)};
     const link::ConnectorOptions options{
-        .endpoint = config::get_connect_endpoint(config, credentials.identity.role, node),
+        .endpoint = config::get_connect_endpoint(quorum_config, credentials.identity.role, node),
         .peer = node,
         .link_index = kRouteLinkIndex,
         .on_attempt_finished = [&poller] { poller.wake(); },

@@ -194,6 +194,9 @@ def test_output_reader_follows_the_transport_settings_of_its_host(cluster: Clust
     cluster.read_output("close-day")
     wait_until(tail.read_stdout, "tail has read the engines")
     assert not list_udp_sockets(tail.pid)
+    # Its query for added partitions also needs two replicas.
+    result = cluster.run_command("tail", "--stream", "itch", directory=directory)
+    assert result.returncode == 0 and "unix:" not in result.stderr
 
 
 def list_udp_sockets(pid: int) -> set[str]:
