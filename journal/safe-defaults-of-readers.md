@@ -27,7 +27,8 @@ The C API has no default replica, so only its documentation changed.
 
 Without the wait, an order on the old connection could commit for 200 ms after the command had returned. Each gateway now reports the last
 disconnection that its order stages have applied. The first version ignored a gateway that had been silent for 3 s. An independent test
-showed that a gateway without the rotated key is silent too, so the command now fails for one that last had users, unless an option says that it has stopped.
+showed that a gateway without the rotated key is silent too, so the command now fails for one, unless an option says that it has stopped.
+Skipping those whose last report had no user failed the same test: the login came after that report.
 An order stage that notices a pause of 1 s holds its orders until the next query has ended, at most about 200 ms later.
 It cannot wait for an answer, because a gateway without the current gateway key gets none, and must keep its connections.
 A gateway that can submit orders but not query the replicas therefore keeps a removed user's connection, and the command says so.

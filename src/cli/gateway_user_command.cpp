@@ -68,7 +68,7 @@ class GatewayUserCommand final : public SharedStateCommand {
                       "A new password or --allow applies only to the next login")
             .exclude_option(disconnect);
     parser.add_flag("--ignore-unreachable-gateways", ignores_unreachable_gateways_,
-                    "Succeed although a gateway that had users has not confirmed the change");
+                    "Succeed although an unreachable gateway has not confirmed the change");
     parser.add_flag("--remove", removes_user_, "Remove the user")
         .exclude_option(keep_connection)
         .exclude_option(firm)

@@ -19,10 +19,9 @@ std::optional<std::string> find_outdated_gateway(const admin::Json& replicas, st
     if (!reports.is_object()) continue;
     for (const auto& [name, report] : reports.items()) {
       if (!report.is_object()) continue;
-      const bool may_have_users =
-          admin::get_field(report, "state") != "unreachable" ||
-          (!ignores_unreachable && admin::get_number(report, "user_count") != 0);
-      if (may_have_users && admin::get_number(report, "disconnection_index") < index &&
+      const bool is_ignored =
+          ignores_unreachable && admin::get_field(report, "state") == "unreachable";
+      if (!is_ignored && admin::get_number(report, "disconnection_index") < index &&
           ++report_counts[name] == 2) {
         return admin::format_value(name);
       }

@@ -39,8 +39,6 @@ def test_paused_gateway_submits_no_order_of_a_user_that_was_removed_meanwhile(
         cluster: Cluster, gateway: Gateway) -> None:
     removed, other = (log_in(gateway, add_user(cluster, name, firm))
                       for firm, name in enumerate(("ACME", "BOLT")))
-    wait_until(lambda: [row["user_count"] for row in cluster.get_status()["gateways"]] == [2],
-               "the gateway has reported its users")
     gateway.process.pause()
     cluster.read_output("gateway-user", "ACME", "--remove", "--timeout", 60,
                         "--ignore-unreachable-gateways")
