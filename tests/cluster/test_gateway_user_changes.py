@@ -2,12 +2,13 @@
 
 import pytest
 
+from harness.administration import copy_credentials
 from harness.audit import assert_failure
 from harness.cluster import Cluster
 from harness.engines import start_engines
 from harness.gateway import Gateway
-from harness.gateway_steps import (add_user, count_entries, create_gateway, enter_order, log_in,
-                                   wait_for_packet)
+from harness.gateway_steps import (MissingPacketError, add_user, count_entries, create_gateway,
+                                   enter_order, log_in, wait_for_packet)
 from harness.ouch import format_enter_order
 from harness.waiting import wait_until
 
@@ -50,6 +51,21 @@ def test_paused_gateway_submits_no_order_of_a_user_that_was_removed_meanwhile(
     wait_for_packet(removed, b"+", b"an operator has disconnected the user")
     wait_until(lambda: count_entries(cluster, "session_close") == 1, "its session has closed")
     assert count_entries(cluster, "order") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=MissingPacketError,
+                   reason="a gateway without the current gateway key gets no disconnection")
+def test_gateway_without_the_current_key_ends_a_removed_users_connection(cluster: Cluster) -> None:
+    cluster.start()
+    start_engines(cluster)
+    request = add_user(cluster, "ACME", 0)
+    gateway = create_gateway(cluster, "gateway", copy_credentials(cluster))
+    connection = log_in(gateway, request)
+    cluster.read_output("rotate-key", "gateway-0")
+    wait_until(lambda: "cannot query" in gateway.process.read_stderr(), "its key is refused")
+    cluster.read_output("gateway-user", "ACME", "--remove", "--timeout", 60,
+                        "--ignore-unreachable-gateways")
+    wait_for_packet(connection, b"+", b"an operator has disconnected the user", timeout_seconds=2)
 
 
 def test_connection_is_kept_only_with_its_account(cluster: Cluster, gateway: Gateway) -> None:
