@@ -24,6 +24,15 @@ def read_texts(cluster: Cluster, *arguments: object) -> list[str]:
 
 def test_subscriber_waits_for_entries_that_its_replica_has_yet_to_fetch(
         cluster: Cluster, tmp_path: Path) -> None:
+    def returns_without_old_entries() -> bool:
+        """False if its replay of the whole log was faster than the installation."""
+        cluster.stop_nodes("replica-1")
+        shutil.rmtree(cluster.get_data_directory("replica-1"))
+        cluster.start_preloaded_node("replica-1", "file_faults", SLOTLOG_BLOCK_FILE=block_path,
+                                     SLOTLOG_FAILED_WRITES="*/backfill.tmp")
+        cluster.wait_for_full_view()
+        return bool(cluster.get_replica_status(1)["first_index"] > 1)
+
     cluster.start(checkpoint_interval_bytes=1 << 20)
     cluster.commit_orders(3)
     expected_log = cluster.read_output("tail", "--quorum", "--firm", 0)
@@ -31,15 +40,9 @@ def test_subscriber_waits_for_entries_that_its_replica_has_yet_to_fetch(
     assert cluster.run_command("submit", "--firm", 1,
                                stdin=("x" * 4096 + "\n") * 18_000).returncode == 0
     wait_until_durable(cluster)
-    cluster.stop_nodes("replica-1")
-    shutil.rmtree(cluster.get_data_directory("replica-1"))
     block_path = tmp_path / "block"
     block_path.touch()
-    cluster.start_preloaded_node("replica-1", "file_faults", SLOTLOG_BLOCK_FILE=block_path,
-                                 SLOTLOG_FAILED_WRITES="*/backfill.tmp")
-    wait_until(lambda: cluster.get_replica_status(1)["first_index"] > 1,
-               "replica-1 has installed a checkpoint")
-    cluster.wait_for_full_view()
+    wait_until(returns_without_old_entries, "replica-1 has installed a checkpoint")
     for arguments in ((), ("--from", 1)):
         result = cluster.run_command("tail", "--replica", 1, "--timeout", 0.5, *arguments)
         assert_failure(result, 1, "has not sent index 1 ")
