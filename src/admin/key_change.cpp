@@ -121,7 +121,21 @@ bool is_rotation_incomplete(const config::ClusterConfig& config,
 
 void mark_incomplete_rotation(const config::ClusterConfig& config,
                               const link::PeerIdentity& identity) {
-  replace_file_durably(get_rotation_marker_path(config, identity), {});
+  replace_file_durably(get_rotation_marker_path(config, identity),
+                       config.get_public_keys(identity.role).at(identity.id));
+}
+
+crypto::PublicKey read_incomplete_rotation(const config::ClusterConfig& config,
+                                           const link::PeerIdentity& identity) {
+  const fs::path path = get_rotation_marker_path(config, identity);
+  const ByteVector bytes = read_whole_file(path).value_or(ByteVector());
+  // The marker of release 0.4.0 is empty.
+  crypto::PublicKey key = config.find_public_key(identity).value();
+  if (!bytes.empty() && bytes.size() != key.size()) {
+    throw InputError(path.string() + " is damaged; remove it to rotate to a new key");
+  }
+  std::ranges::copy(bytes, key.begin());
+  return key;
 }
 
 bool has_pending_key(const config::ClusterConfig& config, const link::PeerIdentity& identity) {

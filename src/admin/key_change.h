@@ -59,9 +59,12 @@ class KeyChange {
 // Whether a rotation has saved its files, but missed a partition.
 [[nodiscard]] bool is_rotation_incomplete(const config::ClusterConfig& config,
                                           const link::PeerIdentity& identity);
-// Makes that true, durably.
+// Makes that true, durably, for the key in `config`.
 void mark_incomplete_rotation(const config::ClusterConfig& config,
                               const link::PeerIdentity& identity);
+// The key of that rotation. A recovery or a failover may have reset the one in cluster.toml.
+[[nodiscard]] crypto::PublicKey read_incomplete_rotation(const config::ClusterConfig& config,
+                                                         const link::PeerIdentity& identity);
 [[nodiscard]] bool has_pending_key(const config::ClusterConfig& config,
                                    const link::PeerIdentity& identity);
 // The file, pending or not, that has the secret of the identity's key in `config`, if one does.

@@ -222,7 +222,7 @@ LogIndex rotate_key(MarketClient& market, const link::PeerIdentity& identity,
       !public_key && is_rotation_incomplete(config, identity) && !has_pending_key(config, identity);
   if (is_repeat) spdlog::warn("completing the previous rotation; no new key is generated");
   const KeyChange change(config.directory, identity,
-                         is_repeat ? config.find_public_key(identity) : public_key);
+                         is_repeat ? read_incomplete_rotation(config, identity) : public_key);
 
   // One step, so that a partition that is down does not keep the old key valid in the others.
   const std::vector<LogIndex> indexes = market.collect_results([&](OperatorClient& client) {

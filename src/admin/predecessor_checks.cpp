@@ -131,7 +131,7 @@ std::vector<bool> find_running_predecessors(std::span<const SuccessorPlan> plans
   std::vector<bool> results;
   results.reserve(partitions.size());
   for (const std::vector<ReplicaProbe>& probes : partitions) {
-    results.push_back(std::ranges::count_if(probes, &ReplicaProbe::has_answered) >= 2);
+    results.push_back(std::ranges::any_of(probes, &ReplicaProbe::has_answered));
   }
   return results;
 }

@@ -5,8 +5,9 @@
 // What a successor would discard of its predecessor, or would run beside. They change no data.
 namespace slotlog::admin {
 
-// Whether two replicas of each plan's predecessor answer at their addresses. It needs no key.
-// False for a plan without `archive_path`.
+// Whether a replica of each plan's predecessor answers. One suffices, because its peer may have
+// moved to an address that cluster.toml lacks. It needs no key. False for a plan without
+// `archive_path`.
 [[nodiscard]] std::vector<bool> find_running_predecessors(std::span<const SuccessorPlan> plans);
 
 // Describes an order or a command that a stopped replica in the directory of `config`, or in one of

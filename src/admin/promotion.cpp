@@ -20,7 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 // Has the generation of partition 0 that the latest promotion created, and on a second line, except
-// in release 0.4.0, its describe_placement().
+// in release 0.4.0, its placement.
 constexpr std::string_view kGenerationFileName = "promoted-generation";
 
 struct PromotionRecord {
@@ -35,7 +35,7 @@ std::optional<PromotionRecord> read_promotion_record(const fs::path& directory) 
   if (!bytes) return std::nullopt;
   const std::string text(reinterpret_cast<const char*>(bytes->data()), bytes->size());
   std::smatch match;
-  if (!std::regex_match(text, match, std::regex("([1-9][0-9]{0,18})\n(?:(.+)\n)?"))) {
+  if (!std::regex_match(text, match, std::regex("([1-9][0-9]{0,18})\n(?:([^]+)\n)?"))) {
     throw InputError(fmt::format(
         "{} is damaged, so it is unknown whether the directory is already promoted; remove the "
         "file to promote it again",
@@ -43,16 +43,6 @@ std::optional<PromotionRecord> read_promotion_record(const fs::path& directory) 
   }
   return PromotionRecord{std::stoull(match[1]),
                          match[2].matched ? std::optional(match[2].str()) : std::nullopt};
-}
-
-std::string describe_placement(const ClusterPlan& plan) {
-  std::string text = plan.replica_hosts.empty()
-                         ? "no --hosts"
-                         : fmt::format("--hosts {}", fmt::join(plan.replica_hosts, ","));
-  if (!plan.memnode_hosts.empty()) {
-    text += fmt::format(" --memnode-hosts {}", fmt::join(plan.memnode_hosts, ","));
-  }
-  return text;
 }
 
 // The generation that the latest promotion or `init` created. Each recovery since has added 1.
@@ -79,10 +69,11 @@ void move_durably(const fs::path& source, const fs::path& target) {
 
 }  // namespace
 
-Promotion::Promotion(const fs::path& directory)
+Promotion::Promotion(const fs::path& directory, std::string placement)
     : directory_(fs::weakly_canonical(fs::absolute(directory))),
       staging_directory_(directory_ / "promotion.tmp"),
-      ready_directory_(directory_ / "promotion.ready") {
+      ready_directory_(directory_ / "promotion.ready"),
+      placement_(std::move(placement)) {
   const bool has_config = fs::exists(config::get_config_path(directory_));
   if (!has_config && !fs::exists(staging_directory_) && !fs::exists(ready_directory_)) {
     throw InputError(directory.string() + " has no cluster.toml");
@@ -105,20 +96,18 @@ Promotion::~Promotion() {
 
 // A copy that has followed the successor is of that generation or a later one. For a fail-back,
 // cluster.toml is replaced by that of another site.
-bool Promotion::has_successor(const SuccessorPlan& plan) const {
+bool Promotion::has_successor(const fs::path& copy_path) const {
   const std::optional<PromotionRecord> record = read_promotion_record(directory_);
-  const fs::path& copy_path = plan.archive_path.value();
   if (!record ||
       record->generation != get_initial_generation(config::load_market(directory_).front()) ||
       storage::Archive(copy_path).get_cluster().generation >= record->generation) {
     return false;
   }
-  const std::string placement = describe_placement(plan.plan);
-  if (record->placement.value_or(placement) == placement) return true;
+  if (record->placement.value_or(placement_) == placement_) return true;
   throw InputError(fmt::format(
       "{0} is already promoted from this copy with {1}, and this run has {2}. If no node has "
       "started since, `slotlog init NEW --from-cluster {0} --from-archive {3}` places them again",
-      directory_.string(), *record->placement, placement, copy_path.string()));
+      directory_.string(), *record->placement, placement_, copy_path.string()));
 }
 
 std::vector<File> Promotion::lock_nodes() const {
@@ -151,8 +140,7 @@ std::vector<SuccessorStart> Promotion::stage_successors(std::span<const Successo
   }
   // It has only lock files, and those of `directory_` must stay while they are held.
   fs::remove_all(staging_directory_ / config::Settings{}.socket_directory);
-  const std::string text =
-      fmt::format("{}\n{}\n", configs.front().generation, describe_placement(plans.front().plan));
+  const std::string text = fmt::format("{}\n{}\n", configs.front().generation, placement_);
   replace_file_durably(staging_directory_ / kGenerationFileName, std::as_bytes(std::span(text)));
   check_replaced_names();
   check_nodes_are_stopped();

@@ -11,14 +11,15 @@ namespace slotlog::admin {
 class Promotion {
  public:
   // Completes a replacement that was interrupted. Throws if another promotion is running.
-  explicit Promotion(const std::filesystem::path& directory);
+  // `placement` has the options that describe the new nodes.
+  Promotion(const std::filesystem::path& directory, std::string placement);
   Promotion(Promotion&&) = delete;
   // Calls discard_successors().
   ~Promotion();
 
-  // Whether the directory already has a successor of the copy of partition 0 in `plan`. Throws
-  // InputError if that successor has other hosts than `plan` names.
-  [[nodiscard]] bool has_successor(const SuccessorPlan& plan) const;
+  // Whether the directory already has a successor of the copy of partition 0 at `copy_path`. Throws
+  // InputError if that successor has another placement.
+  [[nodiscard]] bool has_successor(const std::filesystem::path& copy_path) const;
   // Throws InputError if a node or an engine of the directory is running.
   void check_nodes_are_stopped() const { static_cast<void>(lock_nodes()); }
 
@@ -43,6 +44,7 @@ class Promotion {
   std::filesystem::path staging_directory_;
   // Has it from then on.
   std::filesystem::path ready_directory_;
+  std::string placement_;
   std::optional<File> lock_;
 };
 

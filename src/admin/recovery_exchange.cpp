@@ -75,7 +75,7 @@ void export_local_replicas(const config::ClusterConfig& config,
     storage::call_with_firm_capacity(replicas, [&](const auto& options) {
       const storage::Options& replica = options[get_replica_id(node)];
       // A start and a clean stop do the same, but a retired replica cannot start.
-      if (storage::has_unsaved_buffer(replica)) storage::ReplicaStorage(replica).shut_down();
+      if (storage::can_save_buffer(replica)) storage::ReplicaStorage(replica).shut_down();
       storage::export_excerpt(replica, excerpt_directory);
     });
     mark_engine(config, copy, get_replica_id(node));

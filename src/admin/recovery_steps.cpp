@@ -81,12 +81,19 @@ void apply_logged_public_keys(const protocol::Registry& registry, config::Cluste
     for (std::uint32_t id = 0; id < protocol::kMaxFirmCount; ++id) {
       const crypto::PublicKey* key = registry.find_key(config::find_key_owner({role, id}).value());
       if (key == nullptr) continue;
-      if (id < keys.size() && (keys[id] == *key || is_former_key(config, {role, id}, *key)))
+      const bool is_addition = id >= keys.size();
+      if (!is_addition && (keys[id] == *key || is_rotation_incomplete(config, {role, id}) ||
+                           is_former_key(config, {role, id}, *key))) {
         continue;
-      if (id >= keys.size() && role == link::Role::kFirm) config.added_firms.insert(id);
+      }
+      if (is_addition && role == link::Role::kFirm) config.added_firms.insert(id);
       // A void addition leaves an unused id.
       while (id >= keys.size()) keys.push_back(generate_unusable_key());
       keys[id] = *key;
+      // The repeat of an interrupted addition must take this id. Partition 0 has the key files.
+      if (is_addition && config.settings.partition == 0) {
+        adopt_pending_key(config, {role, id}, /*is_addition=*/true);
+      }
     }
   }
 }

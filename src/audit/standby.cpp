@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <future>
 
 #include "audit/batch_quorum.h"
@@ -26,10 +27,11 @@ using Clock = std::chrono::steady_clock;
 // Each write is synced, and padded to 4 KiB.
 constexpr Duration kWriteInterval = std::chrono::milliseconds(5);
 constexpr Duration kReportInterval = std::chrono::milliseconds(100);
+// The first report of a new copy says nothing until the replicas have answered.
+constexpr Duration kFirstReportTimeout = std::chrono::seconds(1);
 constexpr Duration kWarningInterval = std::chrono::seconds(10);
 // Beyond this, the records wait on the replicas.
 constexpr std::size_t kMaxPendingBytes = std::size_t{16} << 20;
-constexpr std::string_view kLockName = "standby.lock";
 
 storage::Options make_copy_options(const config::ClusterConfig& config,
                                    const std::filesystem::path& directory) {
@@ -111,6 +113,7 @@ class Standby {
       const bool has_table_input = table_download_ && table_download_->poll_replicas(now);
       if (!write_.valid() && (now >= write_time_ || !has_room)) start_write(now);
       update_lag();
+      if (!has_records_) start_empty_log();
       if (now >= report_time_) report_status(now);
       const bool is_writing = write_.valid() || !pending_records_.empty();
       const MonotonicTime deadline = std::min(is_writing ? now + kWriteInterval / 5 : report_time_,
@@ -151,6 +154,20 @@ class Standby {
     }
   }
 
+  // A copy without a segment says nothing about the log, so an empty log gets one too.
+  void start_empty_log() {
+    const auto is_empty = [](const std::optional<CommitReport>& report) {
+      return report && report->committed_index == 0;
+    };
+    if (start_index_ != 1 || write_.valid() ||
+        std::ranges::count_if(quorum_->list_confirmed_reports(), is_empty) < 2) {
+      return;
+    }
+    copy_.start_after({});
+    copy_.flush_batches();
+    read_copy_status();
+  }
+
   void start_write(MonotonicTime now) {
     if (pending_records_.empty()) return;
     write_time_ = now + kWriteInterval;
@@ -189,6 +206,7 @@ class Standby {
     const std::optional<LogTip> tip = copy_.get_tip();
     if (!tip) return;
     has_records_ = true;
+    report_time_ = std::min(report_time_, Clock::now() + kReportInterval);
     status_.durable_index = get_value(get_last_index(*tip));
     if (status_.durable_index > 0) tip_time_ = convert_log_time(tip->timestamp_ns, Clock::now());
     is_log_restorable_ = copy_.is_restorable();
@@ -274,7 +292,7 @@ class Standby {
   CopyProgress progress_;
   // Of the copy's last entry, or of the start while it has none.
   MonotonicTime tip_time_ = Clock::now();
-  MonotonicTime report_time_;
+  MonotonicTime report_time_ = Clock::now() + kFirstReportTimeout;
   MonotonicTime write_time_;
   MonotonicTime warning_time_;
 
@@ -289,7 +307,7 @@ class Standby {
 }  // namespace
 
 File lock_copy(const std::filesystem::path& directory) {
-  File lock(directory / kLockName, O_RDONLY | O_CREAT, 0644);
+  File lock(directory / "standby.lock", O_RDONLY | O_CREAT, 0644);
   if (!lock.try_lock()) {
     throw std::runtime_error(
         fmt::format("a standby is already running on {}; stop it first", directory.string()));
@@ -300,19 +318,6 @@ File lock_copy(const std::filesystem::path& directory) {
 bool is_standby_copy(const std::filesystem::path& directory) {
   return storage::find_segment_directory(directory) == storage::get_segment_directory(directory) &&
          !std::filesystem::exists(storage::get_disk_state_path(directory));
-}
-
-bool is_empty_copy(const std::filesystem::path& directory) {
-  // A copy with a manifest has had segments.
-  return exists(directory / kLockName) && !storage::find_segment_directory(directory) &&
-         storage::read_archive_manifest({directory}).parts.empty();
-}
-
-void start_empty_copy(const config::ClusterConfig& config, const std::filesystem::path& directory) {
-  storage::LogCopy copy(make_copy_options(config, directory),
-                        config.settings.checkpoint_interval_bytes);
-  copy.start_after({});
-  copy.flush_batches();
 }
 
 void run_standby(const config::ClusterConfig& config, const StandbyOptions& options) {

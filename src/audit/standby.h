@@ -41,10 +41,6 @@ struct StandbyOptions {
 
 // Whether `directory` has segments, and is neither an archive nor a node's directory.
 [[nodiscard]] bool is_standby_copy(const std::filesystem::path& directory);
-// Whether a standby has run on `directory`, and has stored no entry.
-[[nodiscard]] bool is_empty_copy(const std::filesystem::path& directory);
-// Gives such a copy the empty log. Requires lock_copy().
-void start_empty_copy(const config::ClusterConfig& config, const std::filesystem::path& directory);
 // Excludes a standby while the result exists. Throws if one is running on `directory`.
 [[nodiscard]] File lock_copy(const std::filesystem::path& directory);
 

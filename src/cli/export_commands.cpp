@@ -36,15 +36,12 @@ std::string format_summary(const audit::ExtractProof& proof) {
 }
 
 // The market's result has the range that every extract covers, and the sums of their counts. An
-// extract of another firm, or without a common range, fails its partition.
-ExitCode report_extracts(std::vector<PartitionOutcome> outcomes) {
+// extract of another firm, or without a required common range, fails its partition.
+ExitCode report_extracts(std::vector<PartitionOutcome> outcomes, bool requires_common_range) {
   Json totals;
-  // An idle log may end before the start of another one's extract.
-  bool ends_with_log = false;
   for (PartitionOutcome& outcome : outcomes) {
     if (outcome.exit_code != ExitCode::kSuccess) continue;
     const Json summary = Json::parse(outcome.output);
-    ends_with_log |= summary["ends_with_log"].get<bool>();
     if (totals.is_null()) {
       for (const char* key : {"firm", "since", "until", "order_count", "output_count"}) {
         if (summary.contains(key)) totals[key] = summary[key];
@@ -54,7 +51,7 @@ ExitCode report_extracts(std::vector<PartitionOutcome> outcomes) {
     // The timestamps have a fixed width, so they compare as strings.
     const Json since = std::max(totals["since"], summary["since"]);
     const Json until = std::min(totals["until"], summary["until"]);
-    if (summary["firm"] != totals["firm"] || (since > until && !ends_with_log)) {
+    if (summary["firm"] != totals["firm"] || (since > until && requires_common_range)) {
       const auto describe = [](const Json& extract) {
         return fmt::format("firm {} from {} to {}", extract["firm"].dump(), extract["since"].dump(),
                            extract["until"].dump());
@@ -102,7 +99,9 @@ class ExportCommand final : public MarketCommand {
   }
 
   ExitCode run_market(const Market& market) override {
-    return report_extracts(run_partitions(list_partitions(market)));
+    // An idle log may end before the start of a trimmed one.
+    return report_extracts(run_partitions(list_partitions(market)),
+                           /*requires_common_range=*/false);
   }
 
   ExitCode run_partition() override {
@@ -167,7 +166,7 @@ class VerifyExportCommand final : public MarketCommand {
   }
 
   ExitCode run_market(const Market& market) override {
-    return report_extracts(run_partitions(list_partitions(market)));
+    return report_extracts(run_partitions(list_partitions(market)), /*requires_common_range=*/true);
   }
 
   ExitCode run_partition() override {

@@ -107,4 +107,18 @@ std::vector<admin::SuccessorPlan> PlacementOptions::plan_successors(
   return successors;
 }
 
+std::string PlacementOptions::describe_options() const {
+  std::string text = plan_->replica_hosts.empty()
+                         ? "no --hosts"
+                         : fmt::format("--hosts {}", fmt::join(plan_->replica_hosts, ","));
+  if (!plan_->memnode_hosts.empty()) {
+    text += fmt::format(" --memnode-hosts {}", fmt::join(plan_->memnode_hosts, ","));
+  }
+  if (plan_->base_port) text += fmt::format(" --base-port {}", *plan_->base_port);
+  if (transport_) text += " --transport " + *transport_;
+  if (buffer_size_) text += fmt::format(" --buffer-size {}", *buffer_size_);
+  for (const std::string& assignment : assignments_) text += " --set " + assignment;
+  return text + spares_.describe_options();
+}
+
 }  // namespace slotlog::cli

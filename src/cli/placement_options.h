@@ -13,6 +13,8 @@ class PlacementOptions {
 
   void add_options(OptionParser& parser);
   void check_options() const;
+  // Equal for two runs only if they describe the same nodes.
+  [[nodiscard]] std::string describe_options() const;
   // Adds the transport, the spares and the settings.
   [[nodiscard]] admin::ClusterPlan complete_plan(admin::ClusterPlan plan) const;
   // One for each partition of the predecessor. With `lost_partition`, the others keep their nodes.

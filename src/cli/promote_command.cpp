@@ -27,14 +27,17 @@ std::vector<File> lock_copies(std::span<const admin::SuccessorPlan> plans) {
   return locks;
 }
 
-// The copy of a partition has no segment while its log is empty, but some copy must have one.
+// A partition's log may be empty, but only its segment shows that the standby has reached it.
 void check_copy_paths(std::span<const admin::SuccessorPlan> plans) {
-  const bool has_entries = std::ranges::any_of(plans, [](const admin::SuccessorPlan& plan) {
-    return audit::is_standby_copy(plan.archive_path.value());
-  });
+  const auto has_entries = [](const admin::SuccessorPlan& plan) {
+    const std::filesystem::path& path = plan.archive_path.value();
+    return audit::is_standby_copy(path) &&
+           storage::Archive(path).get_tip().next_index > protocol::LogIndex{1};
+  };
+  const bool has_any_entries = std::ranges::any_of(plans, has_entries);
   for (const admin::SuccessorPlan& plan : plans) {
     const std::filesystem::path& path = plan.archive_path.value();
-    if (audit::is_standby_copy(path) || (has_entries && audit::is_empty_copy(path))) continue;
+    if (has_any_entries && audit::is_standby_copy(path)) continue;
     throw InputError(fmt::format(
         "{} is not a standby's copy with entries; for an archive, use `init --from-archive`",
         path.string()));
@@ -92,11 +95,11 @@ class PromoteCommand final : public Command {
 
  private:
   void promote_directory() {
-    admin::Promotion promotion(directory_);
+    admin::Promotion promotion(directory_, placement_.describe_options());
     std::vector<admin::SuccessorPlan> plans = placement_.plan_successors(directory_, copy_path_);
     for (admin::SuccessorPlan& plan : plans) plan.links_files = true;
     check_copy_paths(plans);
-    if (promotion.has_successor(plans.front())) {
+    if (promotion.has_successor(plans.front().archive_path.value())) {
       std::cerr << fmt::format("{} is already promoted from this copy.\n", directory_.string());
       return;
     }
@@ -127,7 +130,6 @@ class PromoteCommand final : public Command {
     for (const admin::SuccessorPlan& plan : plans) {
       const config::ClusterConfig& predecessor = plan.plan.predecessor.value();
       const std::filesystem::path& path = plan.archive_path.value();
-      if (audit::is_empty_copy(path)) audit::start_empty_copy(predecessor, path);
       if (!discards_later_entries_) check_local_replicas(predecessor, path);
       if (!skips_verification_) admin::verify_copy(path);
     }

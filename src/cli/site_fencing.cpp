@@ -74,8 +74,7 @@ class PartitionFencing {
     audit::StandbyStatus status;
     MonotonicTime deadline = Clock::now() + options_.timeout;
     const auto is_complete = [&] {
-      return index && status.durable_index >= *index &&
-             (status.is_restorable || status.durable_index == 0) &&
+      return index && status.durable_index >= *index && status.is_restorable &&
              (!status.has_engines || status.snapshot_index >= snapshot_index.value_or(0));
     };
     const auto update_status = [&](const audit::StandbyStatus& next) {

@@ -46,4 +46,14 @@ std::vector<admin::SparePlan> SpareOptions::plan_spares(const admin::ClusterPlan
   return spares;
 }
 
+std::string SpareOptions::describe_options() const {
+  std::string text;
+  if (count_) text += fmt::format(" --spares {}", *count_);
+  if (!hosts_.empty()) text += fmt::format(" --spare-hosts {}", fmt::join(hosts_, ","));
+  if (!memnode_hosts_.empty()) {
+    text += fmt::format(" --spare-memnode-hosts {}", fmt::join(memnode_hosts_, ","));
+  }
+  return text;
+}
+
 }  // namespace slotlog::cli

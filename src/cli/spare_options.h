@@ -11,6 +11,8 @@ class SpareOptions {
   void add_options(OptionParser& parser);
   // `plan` has the nodes' hosts. Throws InputError.
   [[nodiscard]] std::vector<admin::SparePlan> plan_spares(const admin::ClusterPlan& plan) const;
+  // Those that were given, each after a space.
+  [[nodiscard]] std::string describe_options() const;
 
  private:
   std::optional<std::uint32_t> count_;

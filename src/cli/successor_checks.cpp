@@ -39,7 +39,7 @@ void SuccessorChecks::check_predecessors(std::span<const admin::SuccessorPlan> p
   for (std::size_t number = 0; number < plans.size(); ++number) {
     if (!is_running[number] || starts[number].has_terminal_halt) continue;
     throw InputError(fmt::format(
-        "the old replicas{} are running, so both sites could commit different orders. Use `slotlog "
+        "old replicas{} are running, so both sites could commit different orders. Use `slotlog "
         "promote --planned`, or stop them. --ignore-running-site accepts that risk",
         plans.size() > 1 ? fmt::format(" of partition {}", number) : ""));
   }

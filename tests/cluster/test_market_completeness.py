@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.audit import assert_failure
+from harness.audit import assert_failure, format_time
 from harness.cluster import Cluster
 from harness.market import Market, list_failed_partitions
 from harness.standby import copy_client_files, start_standby
@@ -43,6 +43,10 @@ def test_the_extracts_of_a_market_are_of_one_firm_and_range(cluster: Cluster,
     report = market.read_json("verify-export", path)
     assert report["order_count"] == 2
     assert report["until"] == min(partition["until"] for partition in report["partitions"])
+    assert market.submit_order(0, 0)
+    cluster.read_output("export", "--partition", 0, "--firm", 0, "--output", path, "--orders-only",
+                        "--since", format_time(market.read_log(0)[-1]["timestamp_ns"]))
+    assert_failure(cluster.run_command("verify-export", path), 1, "its extract is of firm 0 from")
     shutil.copy(tmp_path / "other.partition-1", tmp_path / "extract.partition-1")
     result = cluster.run_command("verify-export", path)
     assert_failure(result, 1, "its extract is of firm 1")

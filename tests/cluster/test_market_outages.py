@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import Cluster
-from harness.market import Market
+from harness.market import Market, read_config
 from harness.python_package import load_package
 from harness.standby import copy_client_files, promote_site, read_report, start_standby
 from harness.waiting import wait_until
@@ -32,6 +32,29 @@ def test_a_promotion_keeps_the_operator_key_that_one_copy_lacks(cluster: Cluster
     cluster.read_output("rotate-key", "operator-0")
     assert (cluster.directory / "keys/operator-0.key").read_bytes() == key
     assert market.read_json("halt")["complete"]
+
+
+@pytest.mark.parametrize("is_configuration_replaced", [False, True])
+def test_a_repeated_rotation_keeps_its_key_across_a_recovery(
+        cluster: Cluster, is_configuration_replaced: bool) -> None:
+    market = Market(cluster)
+    market.start(2)
+    firm = market.read_json("add-firm")["firm"]
+    retired_key = read_config(cluster.directory, 0)["firm_keys"][firm]
+    market.stop_partitions(0)
+    market.run_incomplete(0, "rotate-key", f"firm-{firm}")
+    key = read_config(cluster.directory, 0)["firm_keys"][firm]
+    cluster.read_output("recover", "--partition", 0, "--confirm")
+    if is_configuration_replaced:
+        # As by the file of another host, or of a successor.
+        path = cluster.directory / "cluster.toml"
+        path.write_text(path.read_text().replace(key, retired_key))
+    market.start_partitions(0)
+    cluster.read_output("rotate-key", f"firm-{firm}")
+    cluster.read_output("resume")
+    for partition in (0, 1):
+        assert read_config(cluster.directory, partition)["firm_keys"][firm] == key != retired_key
+        assert market.submit_order(partition, firm)
 
 
 def test_a_number_reopens_while_its_close_waits_for_a_partition(

@@ -89,6 +89,8 @@ def test_a_repeat_with_other_hosts_fails(cluster: Cluster, tmp_path: Path) -> No
     other_hosts = (*hosts[:2], "127.0.0.1,127.0.0.2,127.0.0.4")
     promote_site(cluster, site, copy, *hosts)
     assert_refusal(cluster, site, copy, "init NEW --from-cluster", *other_hosts)
+    for option in ("--base-port=7400", "--spare-hosts=127.0.0.5", "--set=idle_mode=sleep"):
+        assert_refusal(cluster, site, copy, option.replace("=", " ", 1), *hosts, option)
     assert "already promoted" in promote_site(cluster, site, copy, *hosts)
     result = cluster.run_command("init", "--from-cluster", site, "--from-archive", copy,
                                  *other_hosts, directory=tmp_path / "third-site")
@@ -136,9 +138,10 @@ def test_damaged_output_is_refused_until_it_is_deleted(cluster: Cluster, tmp_pat
 def test_a_running_site_is_not_continued_without_its_terminal_halt(cluster: Cluster,
                                                                    tmp_path: Path) -> None:
     site, copy = prepare_second_site(cluster, tmp_path)
-    cluster.stop_nodes("replica-1")
+    cluster.stop_nodes("replica-1", "replica-2")
     shutil.rmtree(site / "keys")
     assert_refusal(cluster, site, copy, "--planned")
+    cluster.start_nodes("replica-2")
     successor = tmp_path / "successor"
     assert_failure(cluster.run_command("init", "--from-cluster", site, "--from-archive", copy,
                                        directory=successor), 2, "old replicas are running")
@@ -212,11 +215,10 @@ def test_a_market_with_an_empty_log_is_promoted(cluster: Cluster, tmp_path: Path
     assert market.submit_order(1 - empty_partition, 0)
     index = market.read_log(1 - empty_partition)[-1]["index"]
     standby = start_standby(cluster, copy)
-    wait_until(lambda: all(f'{{"partition": {partition}, "durable_index":{expected}' in
-                           standby.read_stdout() for partition, expected
-                           in ((empty_partition, 0), (1 - empty_partition, index))),
-               "both copies are complete")
-    wait_for_reports(standby, 1)
+    wait_until(lambda: {(empty_partition, 0), (1 - empty_partition, index)} <= {
+        (report["partition"], report["durable_index"])
+        for report in map(json.loads, standby.read_stdout().split("\n")[:-1])
+        if report["restorable"]}, "both copies are complete")
     assert standby.terminate() == 0
     site = copy_client_files(cluster.directory, tmp_path / "second-site", 2)
     if not arguments:
@@ -254,3 +256,19 @@ def test_one_replica_does_not_make_a_standby_omit_the_start_of_the_log(cluster: 
     cluster.start_nodes("replica-2")
     wait_until_copied(cluster, standby)
     assert read_entries(cluster, "--archive", tmp_path / "copy")[0]["index"] == 1
+
+
+def test_a_partition_that_the_standby_never_reached_is_not_an_empty_log(cluster: Cluster,
+                                                                        tmp_path: Path) -> None:
+    market, copy = Market(cluster), tmp_path / "copy"
+    market.start(2)
+    assert market.submit_order(0, 0) and market.submit_order(1, 0)
+    market.stop_partitions(1)
+    standby = start_standby(cluster, copy)
+    wait_until(lambda: '"partition": 1' in standby.read_stdout() and any(
+        json.loads(line)["durable_index"] for line in standby.read_stdout().split("\n")[:-1]),
+        "both processes report")
+    assert standby.terminate() == 0
+    market.stop_partitions(0)
+    site = copy_client_files(cluster.directory, tmp_path / "second-site", 2)
+    assert_refusal(cluster, site, copy, "partition-1 is not a standby's copy")

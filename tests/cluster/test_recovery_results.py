@@ -1,5 +1,6 @@
 """What `recover` writes to cluster.toml and the archives, and which logs it keeps."""
 
+import json
 import shutil
 import tomllib
 from pathlib import Path
@@ -91,6 +92,35 @@ def test_an_export_has_the_orders_in_the_buffer_of_a_killed_replica(cluster: Clu
     cluster.read_output("recover", "--import", tmp_path / "recovery")
     cluster.start_nodes(*NODES)
     cluster.check_promises()
+
+
+def test_an_export_without_the_data_volume_keeps_the_buffer(cluster: Cluster,
+                                                            tmp_path: Path) -> None:
+    cluster.start()
+    cluster.commit_orders(5)
+    cluster.kill_nodes(*NODES)
+    [buffer_path] = cluster.list_shared_memory_files("replica-0")
+    contents = buffer_path.read_bytes()
+    cluster.get_data_directory("replica-0").rename(tmp_path / "volume")
+    cluster.get_data_directory("replica-0").mkdir()
+    assert_failure(cluster.run_command("recover", "--export", tmp_path / "recovery"), 1,
+                   "missing volume")
+    assert buffer_path.read_bytes() == contents
+
+
+def test_an_interrupted_addition_keeps_its_id_across_a_recovery(cluster: Cluster) -> None:
+    cluster.start()
+    config = (cluster.directory / "cluster.toml").read_bytes()
+    firm = json.loads(cluster.read_output("add-firm"))["firm"]
+    # The files of a run that ended directly after its commit.
+    (cluster.directory / "cluster.toml").write_bytes(config)
+    key_path = cluster.directory / f"keys/firm-{firm}.key"
+    key_path.rename(f"{key_path}.new")
+    cluster.cut_power(*NODES)
+    cluster.read_output("recover", "--confirm")
+    cluster.start_nodes(*NODES)
+    assert json.loads(cluster.read_output("add-firm"))["firm"] == firm
+    cluster.commit_orders(1, firm=firm)
 
 
 def test_a_superseded_log_leaves_its_volumes_in_place(cluster: Cluster, tmp_path: Path) -> None:

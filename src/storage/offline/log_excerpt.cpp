@@ -94,6 +94,11 @@ bool has_all_blocks(const fs::path& directory, const LogTip& tip) {
   return true;
 }
 
+bool has_unsaved_buffer(const Options& options) {
+  return !options.is_buffer_on_disk && fs::exists(options.buffer_path) &&
+         !fs::exists(get_shutdown_record_path(options.data_directory));
+}
+
 Options make_next_options(const Options& options, const fs::path& data_directory) {
   Options next = options;
   ++next.owner.cluster.generation;
@@ -108,9 +113,13 @@ fs::path get_unread_pages_path(const fs::path& excerpt_directory) {
   return excerpt_directory / "unread-pages";
 }
 
-bool has_unsaved_buffer(const Options& options) {
-  return !options.is_buffer_on_disk && fs::exists(options.buffer_path) &&
-         !fs::exists(get_shutdown_record_path(options.data_directory));
+bool can_save_buffer(const Options& options) {
+  if (!has_unsaved_buffer(options)) return false;
+  const StoppedReplica replica(options);
+  if (replica.get_damage().empty()) return true;
+  // A replica that has not caught up is never intact, but its buffer continues its segments.
+  const auto state = read_disk_state(options.data_directory);
+  return replica.has_log() && state && state->is_recovering;
 }
 
 void export_excerpt(const Options& options, const fs::path& target_directory) {
@@ -121,8 +130,9 @@ void export_excerpt(const Options& options, const fs::path& target_directory) {
   refuse_missing_log_start(options);
   if (has_unsaved_buffer(options)) {
     throw std::runtime_error(
-        fmt::format("{} may hold orders that the disk lacks; start replica {} and stop it with "
-                    "SIGTERM",
+        fmt::format("{} may hold orders that the disk lacks, and does not continue that disk's "
+                    "files. Mount any missing volume, and export again. If the files are lost, "
+                    "start replica {} and stop it with SIGTERM",
                     options.buffer_path.string(), get_value(options.owner.replica)));
   }
   const LogTip start = choose_excerpt_start(options);

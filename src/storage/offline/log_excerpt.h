@@ -10,10 +10,11 @@ namespace slotlog::storage {
 // read. Whether the replica has lost those pages is unknown.
 std::filesystem::path get_unread_pages_path(const std::filesystem::path& excerpt_directory);
 
-// Whether the replica has state only in shared memory, as after a crash.
-[[nodiscard]] bool has_unsaved_buffer(const Options& options);
+// Whether the replica has state only in shared memory, as after a crash, and a start would discard
+// none of it. That is false while one of its volumes is missing.
+[[nodiscard]] bool can_save_buffer(const Options& options);
 
-// Creates `target_directory`. Throws if the replica is running, or has_unsaved_buffer().
+// Creates `target_directory`. Throws if the replica is running, or has state only in shared memory.
 void export_excerpt(const Options& options, const std::filesystem::path& target_directory);
 
 // Replaces the end of the replica's log, and its state, by an excerpt that recovery has converted
