@@ -9,4 +9,8 @@ retried.
 
 **Fix.** A migrated engine waits for that entry, and any engine plans again when the import index changes.
 
-**Tests.** `ImportTest.RecomputationAwaitsTheFirstImport`.
+**Second cause.** With that fix, 2 of 8 runs still ended without the output, and without an error. An engine fetched a segment inside
+the gap during its replay, dropped the overlapping result, and took the remaining gap for the one that it had tried. The deficit
+now includes the number of missing messages, so it replays again.
+
+**Tests.** `ImportTest.RecomputationAwaitsTheFirstImport` and `ImportTest.RecomputationIsRepeatedIfAFetchedSegmentOverlapsItsResult`.

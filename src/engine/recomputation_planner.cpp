@@ -70,6 +70,7 @@ void RecomputationPlanner::update_deficit() {
   if (!has_newest_segment)
     last_incomplete_index = std::max(last_incomplete_index, snapshot.get_index());
   deficit.has_gap = manifest.trimmed_index == 0 && message_count < restored_message_count_;
+  if (deficit.has_gap) deficit.missing_message_count = restored_message_count_ - message_count;
   context_->has_output_gap.store(deficit.has_gap);
   context_->last_incomplete_index.store(
       std::max(last_incomplete_index, deficit.has_gap ? restored_index_ : 0));

@@ -30,6 +30,9 @@ class RecomputationPlanner {
     std::vector<std::uint64_t> incomplete_segments;
     // No listed segment has some of the messages before the restored snapshot.
     bool has_gap = false;
+    // How many those are. A replay's result is dropped if it overlaps a segment that was fetched
+    // meanwhile, and this count then causes another replay.
+    std::uint64_t missing_message_count = 0;
 
     bool operator==(const Deficit&) const = default;
   };

@@ -30,6 +30,8 @@ constexpr Duration kConnectTimeout = std::chrono::seconds(5);
 // After a restore, the feed has this long to resume before a growing lag counts.
 constexpr Duration kResumeTimeout = std::chrono::seconds(1);
 constexpr Duration kLastSegmentTimeout = std::chrono::seconds(5);
+// The time that an archiving replica has to link the snapshot of a close.
+constexpr Duration kLinkTimeout = std::chrono::seconds(1);
 constexpr std::size_t kFirstBufferBytes = 16 * kMebibyte;
 constexpr std::uint64_t kMaxReplayedIntervals = 4;
 // A starting engine that would replay more entries asks for a snapshot.
@@ -125,7 +127,7 @@ void SnapshotManager::run_tick(MonotonicTime now) {
   if (context_->restore_number.load() == 0) return;
   compare_with_certificates(now);
   // It precedes the steps that write, because it frees disk space.
-  apply_retention();
+  apply_retention(now);
   store_saved_state(now);
   request_snapshot(now);
   if (ledger_link_.is_current()) importer_.poll_import(get_ledger());
@@ -440,7 +442,7 @@ void SnapshotManager::mark_damaged_segments() {
   }
 }
 
-void SnapshotManager::apply_retention() {
+void SnapshotManager::apply_retention(MonotonicTime now) {
   const std::uint64_t trim_limit =
       has_archive() ? read_output_trim_limit(context_->directory) : UINT64_MAX;
   const bool is_by_day = context_->options.output_retention_bytes == kRetainOutputByDay;
@@ -457,7 +459,12 @@ void SnapshotManager::apply_retention() {
   // A replica that is recovering understates its durable index.
   std::optional<LogIndex> durable_index;
   if (ledger_link_.is_current()) durable_index = ledger_link_.get_answer()->durable_index;
-  const std::uint64_t index = store_.trim_snapshots(durable_index);
+  if (now >= link_deadline_) {
+    link_deadline_ = now + kLinkTimeout;
+    linked_index_ = std::exchange(linking_index_, store_.get_certified_snapshot().get_index());
+  }
+  const std::uint64_t index =
+      store_.trim_snapshots(durable_index, has_archive() ? linked_index_ : UINT64_MAX);
   store_.save_manifest();
   if (durable_index && index != retain_from_index_) write_retain_from_index(index);
 }

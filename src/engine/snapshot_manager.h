@@ -99,7 +99,7 @@ class SnapshotManager {
   void report_divergence(std::uint32_t certified_version);
   void offer_buffer(ByteVector buffer, std::size_t snapshot_size);
   void mark_damaged_segments();
-  void apply_retention();
+  void apply_retention(MonotonicTime now);
   void write_retain_from_index(std::uint64_t index);
   void compare_with_peers();
   void publish_status();
@@ -153,6 +153,11 @@ class SnapshotManager {
   MonotonicTime restore_end_time_ = MonotonicTime::min();
   // The first indexes of damaged segments that are not stored yet.
   std::set<std::uint64_t> damaged_segments_;
+  // The replica has had the time to link the snapshots up to the first index, and has until
+  // `link_deadline_` for those up to the second.
+  std::uint64_t linked_index_ = 0;
+  std::uint64_t linking_index_ = 0;
+  MonotonicTime link_deadline_{};
   // As last written; 0 before that.
   std::uint64_t retain_from_index_ = 0;
   std::uint64_t published_version_ = 0;

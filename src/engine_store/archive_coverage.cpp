@@ -129,10 +129,10 @@ std::uint64_t find_first_void_index(const fs::path& path, const Manifest& manife
   if (!manifest.snapshots.empty()) {
     last_index = std::max(last_index, manifest.snapshots.back().get_index());
   }
-  const auto acceptance = history.acceptances.upper_bound(LogIndex{last_index});
-  return acceptance == history.acceptances.end()
+  const auto acceptance = history.void_output.upper_bound(LogIndex{last_index});
+  return acceptance == history.void_output.end()
              ? UINT64_MAX
-             : std::max(certified_index, get_value(acceptance->second)) + 1;
+             : std::max(certified_index + 1, get_value(acceptance->second));
 }
 
 }  // namespace

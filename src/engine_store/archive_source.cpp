@@ -24,12 +24,24 @@ constexpr Duration kIdlePollInterval = std::chrono::seconds(1);
 
 fs::path get_trim_limit_path(const fs::path& directory) { return directory / "archive-from-index"; }
 
-// The engine keeps the last archived segment, which shows that no other precedes the next one.
+fs::path get_partition_path(const fs::path& directory) { return directory / "partition"; }
+
+ByteVector encode_settings(const PartitionSettings& settings) {
+  ByteVector bytes;
+  protocol::append_value(bytes, settings);
+  return bytes;
+}
+
+// The engine keeps the last archived segment, which shows that no other precedes the next one. Only
+// the first call needs free space.
 void write_trim_limit(const fs::path& directory, const ArchivedEngineState& state) {
+  const fs::path path = get_trim_limit_path(directory);
   const std::uint64_t first_index = std::max<std::uint64_t>(get_value(state.output_index), 1);
-  if (read_output_trim_limit(directory) == first_index - 1) return;
-  const std::string text = fmt::format("{}\n", first_index);
-  replace_file_durably(get_trim_limit_path(directory), std::as_bytes(std::span(text)));
+  if (exists(path) && read_output_trim_limit(directory) == first_index - 1) return;
+  const std::string text = fmt::format("{:020}\n", first_index);
+  const File file(path, O_WRONLY | O_CREAT | O_NOFOLLOW, 0666);
+  file.write_at(0, std::as_bytes(std::span(text)));
+  file.sync_data();
 }
 
 // The first listed segment that ends after `index`, or the end of the list.
@@ -68,7 +80,10 @@ LogIndex find_build_index(const protocol::EngineLedger& ledger) {
 }
 
 std::uint64_t read_output_trim_limit(const fs::path& directory) {
-  const LogIndex limit = storage::read_retention_limit(get_trim_limit_path(directory));
+  // A read during an update may mix the digits of two values.
+  const fs::path path = get_trim_limit_path(directory);
+  const LogIndex limit =
+      std::min(storage::read_retention_limit(path), storage::read_retention_limit(path));
   return limit == storage::kNoRetentionLimit ? 0 : get_value(limit);
 }
 
@@ -115,8 +130,6 @@ void ArchiveSource::keep_snapshots(const ArchivedEngineState& state,
       kept_snapshots.emplace(find_close_index(kept.get_index()), kept);
     }
   }
-  // It fails unless the directory is empty.
-  if (std::error_code ignored; !files_.valid()) fs::remove(link_directory_, ignored);
   const std::optional<Manifest> manifest =
       *close_indexes_.rbegin() > state.snapshot_index ? read_manifest(directory_) : std::nullopt;
   // An engine that has not started since a recovery may have void files.
@@ -151,7 +164,14 @@ std::optional<EngineFiles> ArchiveSource::poll_files(const ArchivedEngineState& 
   poll_time_ = now + kIdlePollInterval;
   const std::optional<Manifest> manifest = read_manifest(directory_);
   if (!manifest) return std::nullopt;
+  // Only archiving frees the engine's disk once it is full, so nothing is allocated later.
   write_trim_limit(directory_, state);
+  create_directory_with_inherited_owner(link_directory_);
+  if (const ByteVector bytes = encode_settings(manifest->partition_settings);
+      manifest->partition_settings != PartitionSettings{} &&
+      read_checksummed_file(get_partition_path(directory_)) != bytes) {
+    replace_file_durably(get_partition_path(directory_), bytes);
+  }
   if (manifest->cluster != cluster_) return std::nullopt;
   std::optional<EngineFiles> files = select_files(*manifest, state);
   if (files || files_.valid()) poll_time_ = now;
@@ -281,11 +301,9 @@ EngineFiles ArchiveSource::link_snapshot(const KeptSnapshot& snapshot,
     paths.push_back(link_file(list_path, make_archived_name(FileKind::kList, index, digest)));
   }
   if (settings != PartitionSettings{}) {
-    ByteVector bytes;
-    protocol::append_value(bytes, settings);
-    const crypto::Digest digest = compute_object_digest(bytes).digest;
-    paths.push_back(link_directory_ / make_archived_name(FileKind::kPartition, index, digest));
-    replace_file_durably(paths.back(), bytes);
+    const crypto::Digest digest = compute_object_digest(encode_settings(settings)).digest;
+    paths.push_back(link_file(get_partition_path(directory_),
+                              make_archived_name(FileKind::kPartition, index, digest)));
   }
   state.snapshot_index = snapshot.get_index();
   state.certificate_index = snapshot.certificate.log_index;

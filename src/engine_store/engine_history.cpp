@@ -2,24 +2,28 @@
 
 #include "base/parallel.h"
 #include "client/log_stream.h"
+#include "protocol/command.h"
+#include "protocol/registry.h"
 
 namespace slotlog::engine {
 namespace {
 
 using namespace protocol;
 
-using Event = std::variant<AttributedRecord, AdminCommand>;
+// An entry that changes the Registry.
+struct Event {
+  bool is_command = false;
+  ByteVector payload;
+};
+
 using Events = std::map<LogIndex, Event>;
 
 void add_events(std::span<const Entry> entries, Events& events) {
   for (const Entry& entry : entries) {
-    if (!entry.engine_record.empty()) {
-      const std::optional<AttributedRecord> record = decode_record_payload(entry.engine_record);
-      if (record) events.emplace(LogIndex{entry.index}, *record);
-    } else if (entry.kind == EntryKind::kAdministration) {
-      const std::optional<AdminCommand> command = decode_command(entry);
-      if (command) events.emplace(LogIndex{entry.index}, *command);
-    }
+    const bool is_command = entry.kind == EntryKind::kAdministration;
+    const ByteSpan payload = is_command ? entry.signed_command : entry.engine_record;
+    if (payload.empty()) continue;
+    events.emplace(LogIndex{entry.index}, Event{is_command, {payload.begin(), payload.end()}});
   }
 }
 
@@ -42,21 +46,14 @@ Events read_events(const storage::Archive& archive, const storage::SegmentFile& 
   return events;
 }
 
-void apply_event(const Event& event, LogIndex index, EngineHistory& history) {
-  EngineLedger& ledger = history.ledger;
-  if (const auto* record = std::get_if<AttributedRecord>(&event)) {
-    ledger.apply_record(*record, index);
-    const EngineCertificate& newest = ledger.certificates[0];
+void apply_event(const Event& event, LogIndex index, Registry& registry, EngineHistory& history) {
+  if (!event.is_command) {
+    registry.apply_entry({kCommandSession, 0, EntryType::kTick, event.payload}, index);
+    const EngineCertificate& newest = registry.get_engine_ledger().certificates[0];
     if (newest.log_index == index) history.certificates.push_back(newest);
-    return;
-  }
-  const auto& command = std::get<AdminCommand>(event);
-  if (command.action == AdminAction::kCloseDay) {
-    history.close_indexes.push_back(index);
-  } else if (command.action == AdminAction::kRetireReplicaKey && command.subject < kReplicaCount) {
-    ledger.retire_engine(static_cast<ReplicaId>(command.subject));
-  } else if (command.action == AdminAction::kAcceptBuild) {
-    history.acceptances[index] = ledger.certificates[0].digest.index;
+  } else if (const auto request = decode_command_payload(event.payload)) {
+    registry.apply_command(request->signed_command, index, request->message);
+    if (registry.get_day().previous_close_index == index) history.close_indexes.push_back(index);
   }
 }
 
@@ -75,7 +72,10 @@ EngineHistory read_engine_history(const storage::Archive& archive, LogIndex firs
   Events events;
   for (Events& part : segment_events) events.merge(part);
   EngineHistory history;
-  for (const auto& [index, event] : events) apply_event(event, index, history);
+  Registry registry;
+  for (const auto& [index, event] : events) apply_event(event, index, registry, history);
+  history.void_output = registry.get_void_output();
+  history.ledger = registry.get_engine_ledger();
   return history;
 }
 

@@ -12,9 +12,9 @@ struct EngineHistory {
   // Both are in ascending order.
   std::vector<protocol::EngineCertificate> certificates;
   std::vector<protocol::LogIndex> close_indexes;
-  // By the index of each AdminAction::kAcceptBuild, the latest snapshot that was certified then; 0
-  // if this part has none.
-  std::map<protocol::LogIndex, protocol::LogIndex> acceptances;
+  // See Registry::get_void_output(). A first void index is 1 if this part has no earlier
+  // certificate.
+  std::map<protocol::LogIndex, protocol::LogIndex> void_output;
   // Of this part's records alone.
   protocol::EngineLedger ledger;
 };

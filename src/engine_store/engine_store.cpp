@@ -270,7 +270,8 @@ std::optional<ByteVector> EngineStore::load_snapshot(std::uint64_t index) {
 }
 
 // The successor stays too, so the oldest snapshot advances however far `durable_index` lags.
-std::uint64_t EngineStore::trim_snapshots(std::optional<LogIndex> durable_index) {
+std::uint64_t EngineStore::trim_snapshots(std::optional<LogIndex> durable_index,
+                                          std::uint64_t last_removable_index) {
   std::vector<std::uint64_t> certified;
   std::vector<std::uint64_t> uncertified;
   std::size_t durable_count = 0;
@@ -289,12 +290,14 @@ std::uint64_t EngineStore::trim_snapshots(std::optional<LogIndex> durable_index)
   }
   if (!durable_index) return 1;
   for (std::size_t number = 0; number + kKeptCertifiedCount < certified.size(); ++number) {
+    if (certified[number] > last_removable_index) break;
     if (number + 1 != durable_count && number != durable_count) remove_snapshot(certified[number]);
   }
   if (durable_count == 0) return 1;
   if (certified.size() >= kKeptCertifiedCount) {
     const std::uint64_t oldest_index =
-        certified[std::min(durable_count - 1, certified.size() - kKeptCertifiedCount)];
+        std::min(last_removable_index,
+                 certified[std::min(durable_count - 1, certified.size() - kKeptCertifiedCount)]);
     remove_snapshots([&](const StoredSnapshot& held) { return held.get_index() < oldest_index; });
     // Such files remain after a crash, or after the loss of the manifest.
     if (saved_version_ != version_) {

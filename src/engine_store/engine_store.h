@@ -57,8 +57,10 @@ class EngineStore {
   [[nodiscard]] std::uint64_t get_damaged_snapshot_count() const { return damaged_count_; }
   // Keeps the newest three uncertified snapshots, the newest two certified ones, the newest one
   // whose certificate is at or below `durable_index`, and its successor. Without `durable_index`,
-  // it keeps all certified ones. Returns the first index that the log must keep.
-  std::uint64_t trim_snapshots(std::optional<protocol::LogIndex> durable_index);
+  // it keeps all certified ones, as it does those above `last_removable_index`. Returns the first
+  // index that the log must keep.
+  std::uint64_t trim_snapshots(std::optional<protocol::LogIndex> durable_index,
+                               std::uint64_t last_removable_index = UINT64_MAX);
 
   [[nodiscard]] const StoredSegment* find_segment(std::uint64_t first_index) const;
   // The listed segments with an entry from `first_index` to `last_index`.

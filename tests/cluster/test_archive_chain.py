@@ -226,7 +226,7 @@ def test_readers_skip_void_files_that_have_more_batches(cluster: Cluster, tmp_pa
     archive_void_orders(cluster, archive, unbatched_order_count=150)
     cluster.start_nodes(*NODES)
     cluster.wait_for_full_view()
-    cluster.commit_orders(1)
+    # The new generation then ends within the file in which the void entries begin.
     cluster.read_output("close-day")
     copy_with_unique_names(list_segments(cluster, "replica-0"), archive, salt=1)
     assert read_entries(cluster, "--archive", archive) == cluster.read_log(0)
@@ -520,6 +520,23 @@ def test_verify_fails_for_a_cut_log_without_checkpoints(cluster: Cluster) -> Non
             path.unlink()
         shutil.rmtree(directory / "checkpoints")
     assert_failure(cluster.run_command("verify"), 1, "no replica has one")
+
+
+@pytest.mark.xfail(reason="such a log looks like a new one", raises=pytest.fail.Exception,
+                   strict=True)
+def test_verify_fails_for_a_log_that_is_cut_before_its_first_checkpoint(cluster: Cluster) -> None:
+    cluster.start(**SMALL_SEGMENTS)
+    commit_mixed_orders(cluster)
+    cluster.stop_nodes(*reversed(NODES))
+    for replica_id in range(3):
+        directory = cluster.get_data_directory(f"replica-{replica_id}")
+        first_path, *later_paths = list_segments(cluster, f"replica-{replica_id}")
+        os.truncate(first_path, 4096)
+        for path in (*later_paths, directory / "shutdown"):
+            path.unlink()
+        shutil.rmtree(directory / "checkpoints")
+    if cluster.run_command("verify").returncode == 0:
+        pytest.fail("verify passes a log that has lost all its entries")
 
 
 def test_verify_fails_for_an_archive_that_is_cut_between_blocks(cluster: Cluster,

@@ -2,6 +2,7 @@
 about it."""
 
 import json
+import os
 import shutil
 from pathlib import Path
 from typing import Any
@@ -56,6 +57,23 @@ def test_output_is_archived_before_it_is_deleted_and_can_be_read(cluster: Cluste
                                               archive / "0"])
     assert replay.wait_for_exit() == 0, replay.read_stderr()
     assert '"unchecked_messages":0' in replay.read_stdout()
+
+
+def test_archiving_allocates_no_file_on_the_disk_of_the_engine(cluster: Cluster,
+                                                               tmp_path: Path) -> None:
+    """That disk may be full, and only the archive lets the engine free it."""
+    exchange = start_exchange(cluster, tmp_path / "archive")
+    paths = [exchange.get_directory(0) / name for name in ("archive-from-index", "archiving")]
+    wait_until(lambda: all(path.exists() for path in paths), "replica 0 has created its files")
+    # An open descriptor keeps the number of an inode from being used again.
+    descriptors = [os.open(path, os.O_RDONLY) for path in paths]
+    commit_fills(exchange)
+    index = close_day(cluster)
+    wait_until(lambda: int(paths[0].read_text()) == index and not any(paths[1].iterdir()),
+               "replica 0 has raised the limit and removed its links")
+    for path, descriptor in zip(paths, descriptors, strict=True):
+        assert os.path.samestat(path.stat(), os.fstat(descriptor))
+        os.close(descriptor)
 
 
 def test_each_close_of_an_outage_gets_its_snapshot(cluster: Cluster, tmp_path: Path) -> None:

@@ -10,11 +10,12 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import NODES, REPLICA_IDS, Cluster
+from harness.engines import wait_for_states
 from harness.exchange import Exchange, read_driver_results
 from harness.record import read_lines, read_output_messages, read_record
 from harness.released_data import extract_fixture, start_recording_engines
 from harness.storage import make_fault_prefix
-from harness.waiting import TIMEOUT_SECONDS, wait_until
+from harness.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
 
@@ -65,9 +66,13 @@ def test_repair_overwrites_no_unreadable_block_with_zeros(cluster: Cluster, tmp_
     path = min(exchange.get_directory(0).glob("output/*.output"))
     contents, write_time = path.read_bytes(), path.stat().st_mtime_ns
     with fail_reads(cluster, [path], tmp_path / "links"):
+        # Without its peers, the engine would recompute the file instead.
+        (tmp_path / "links" / "0").unlink()
         exchange.start_engines(0)
+        wait_for_states(cluster, *["running"] * 3)
+        cluster.wait_until_healthy()
+        os.link(path, tmp_path / "links" / "0")
         wait_until(lambda: path.stat().st_mtime_ns != write_time, "engine 0 rewrites the file")
-        cluster.read_output("wait-healthy", "--timeout", TIMEOUT_SECONDS)
         exchange.stop_engines(0)
     assert path.read_bytes() == contents
 

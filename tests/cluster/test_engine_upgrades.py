@@ -304,6 +304,32 @@ def test_acceptance_voids_an_uncertified_snapshot(exchange: Exchange, has_certif
     exchange.check_output("a", "changed", "b")
 
 
+def test_archive_has_a_close_that_an_accepted_build_certifies(exchange: Exchange,
+                                                              tmp_path: Path) -> None:
+    """Engine 0 logs a digest of that close with each build."""
+    cluster, archive = exchange.cluster, tmp_path / "archive"
+    archive.mkdir()
+    cluster.stop_nodes(*reversed(NODES))
+    cluster.set_setting("archive_command", f'test "$2" != 0 || cp "$1" {archive}/')
+    cluster.start_nodes(*NODES)
+    exchange.wait_until_running()
+    exchange.send_texts("fill")
+    exchange.stop_engines("stop", [1, 2])
+    index = cluster.get_replica_status(0)["committed_index"]
+    assert cluster.run_command("close-day", "--timeout", 1).returncode == 1
+    wait_until(lambda: cluster.get_replica_status(0)["committed_index"] >= index + 2,
+               "engine 0 has logged its digest")
+    exchange.log_command("send-message", "b")
+    exchange.stop_engines("power", [0])
+    new_build = exchange.make_build("--change", "fill")
+    exchange.start_engines(new_build, [0])
+    exchange.log_command("accept-build", exchange.wait_for_build_hash([0]))
+    exchange.start_engines(new_build, [1])
+    assert json.loads(cluster.read_output("close-day", "--wait"))["archived"]
+    report = json.loads(cluster.read_output("verify", "--archive", archive, "--json"))
+    assert report["unknown"] == []
+
+
 def test_one_wrong_build_is_rolled_back(exchange: Exchange) -> None:
     exchange.stop_engines("stop", [2])
     exchange.start_engines(exchange.make_build("--change", "fill"), [2])

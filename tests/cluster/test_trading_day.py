@@ -162,7 +162,7 @@ def test_slow_archive_gets_the_snapshot_of_the_close(cluster: Cluster, tmp_path:
     wait_until(lambda: [replica["archived_snapshot_index"]
                         for replica in cluster.get_status()["replicas"]] == [result["index"]] * 3,
                "each archive has the close's snapshot")
-    wait_until(lambda: not any((directory / "archiving").exists() for directory in directories),
+    wait_until(lambda: not any(any(directory.glob("archiving/*")) for directory in directories),
                "the replicas have removed their links")
     for replica_id in REPLICA_IDS:
         cluster.read_output("verify", "--archive", archive / str(replica_id))

@@ -84,6 +84,16 @@ TEST_F(EngineStoreTest, ASnapshotLeavesHalfOfTheReplicasReserve) {
                std::system_error);
 }
 
+TEST_F(EngineStoreTest, SnapshotsThatTheReplicaMayYetLinkAreKept) {
+  for (const std::uint64_t index : {100, 200, 300, 400, 500}) {
+    store_interval(index);
+    certify_snapshot(index, index + 1);
+  }
+  EXPECT_EQ(store_->trim_snapshots(LogIndex{1000}, 100), 200U);
+  store_->save_manifest();
+  EXPECT_THAT(list_snapshots(0), ElementsAre(200, 300, 400, 500));
+}
+
 TEST_F(EngineStoreTest, ADamagedBlockIsNotRead) {
   for (const std::uint64_t index : {100, 200}) store_interval(index);
   flip_bit(get_output_path(0, 1), 500);

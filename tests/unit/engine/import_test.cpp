@@ -337,6 +337,28 @@ TEST_F(ImportTest, RecomputationAwaitsTheFirstImport) {
   read_output_without(0);
 }
 
+// Engine 1 plans a segment of the entries 1 to 100, and fetches half of them before it replays.
+TEST_F(ImportTest, RecomputationIsRepeatedIfAFetchedSegmentOverlapsItsResult) {
+  write_old_directory(0, {{1, 50}, {51, 200}, {201, 300}});
+  write_old_directory(1, {{201, 300}});
+  write_old_directory(2, {{51, 200}, {201, 300}});
+  hosts_[1].first_index = 1;
+  start_engine(0);
+  start_engine(1);
+  run_until([&] { return ledger_.import_index != LogIndex{}; });
+  // An engine replays only while it has applied the whole log.
+  hosts_[1].max_sent_index = last_index_++;
+  run_until([&] { return ledger_.imported_output != ObjectDigest{}; });
+  wait_for_reports(1, 5);
+  start_engine(2);
+  run_until(
+      [&] { return MessageReader(get_engine_directory(1)).find_message(0, 100).has_value(); });
+  wait_for_reports(1, 5);
+  hosts_[1].max_sent_index = UINT64_MAX;
+  ASSERT_NO_FATAL_FAILURE(wait_until_all_healthy());
+  read_output_without(0);
+}
+
 // The event of a damaged block interrupts it between two batches.
 TEST_F(ImportTest, AnInterruptedMigrationIsCompleted) {
   write_old_directory(0, whole_output_);
