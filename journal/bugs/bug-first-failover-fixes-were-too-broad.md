@@ -1,6 +1,6 @@
 # The first fixes of failover and recovery caused new bugs
 
-- **Found by:** An independent test of those fixes, by a model. No release had these bugs, except the last two.
+- **Found by:** An independent test of those fixes, by a model. Release 0.4.0 also had the rotation after a promotion, and the last two.
 
 | Reproduction | Symptom and cause | Fix | Test |
 |---|---|---|---|
