@@ -14,7 +14,7 @@ which also chooses a snapshot to start from.
 |---|---|---|
 | When is output archived? | After a close only; at each snapshot; after a close or at its expiry | The third, as for the log. The first fills the disk of a cluster that never closes, once retention waits. The second copies all output during trading |
 | How does the engine learn what is archived? | A field in the ledger's answer; a file | `archive-from-index`, the counterpart of `retain-from-index`. It needs no message, and a missing file keeps everything |
-| When does the replica give up on missing output? | After a timeout; never; when the engine says so | The engine writes `settled_index` once its mirror, importer and recomputation have nothing left to try. A timeout would turn a slow fetch into a gap. An unbroken chain needs no such word, so a faulty peer cannot delay it |
+| When does the replica give up on missing output? | After a timeout; never; when the engine says so | The engine writes `settled_index` once its mirror, importer and recomputation have nothing left to try. A timeout would turn a slow fetch into a gap, so one of 10 s starts only once every attempt has failed. Without it, a dead peer blocked the close. An unbroken chain needs no such word, so a faulty peer cannot delay it |
 | Who keeps the snapshot of a close? | The engine; the replica, by a link | The replica. The engine would hold the log too, and does not know the closes that it skips |
 | Which snapshot counts for a close? | Only that of its entry; any up to the next close | The second. An engine that fetches a snapshot, or was upgraded after the close, never has the first |
 

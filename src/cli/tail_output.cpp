@@ -171,7 +171,14 @@ void print_stored_output(const OutputTailOptions& options, const std::filesystem
                     .day = 0},
                    options.prints_json);
   }
-  static_cast<void>(write_standard_output(text));
+  if (!write_standard_output(text)) return;
+  // No later message shows such a gap.
+  const auto last = reader.find_message(source.output_id, end_sequence - 1);
+  if (last && get_value(last->index) < files.last_missing_index) {
+    throw std::runtime_error(
+        fmt::format("{} lacks output up to index {}, which may have later messages of {}",
+                    directory.string(), files.last_missing_index, source.description));
+  }
 }
 
 }  // namespace slotlog::cli

@@ -136,7 +136,7 @@ void SnapshotManager::run_tick(MonotonicTime now) {
   scrubber_.poll_scrub(now);
   // The mirror's latest poll preceded this tick.
   if (has_archive() && version == store_.get_version() && ledger_link_.is_current() &&
-      mirror_.is_complete() && importer_.is_settled() && !planner_.is_pending()) {
+      mirror_.is_exhausted() && importer_.is_settled() && !planner_.is_pending()) {
     store_.mark_settled(context_->last_incomplete_index.load());
   }
   store_.save_manifest();

@@ -162,6 +162,7 @@ ArchiveCoverage derive_archive_coverage(const storage::Archive& archive, std::si
   for (const Interval& missing : search.get_missing_indexes() & Interval::closed(1, last_index)) {
     listed.first_complete_index = std::max(listed.first_complete_index, icl::last(missing) + 1);
     if (icl::last(missing) < get_value(first_index)) continue;
+    listed.last_missing_index = icl::last(missing);
     coverage.missing_output.push_back(
         {std::max(first_index, LogIndex{icl::first(missing)}), LogIndex{icl::last(missing)}});
   }

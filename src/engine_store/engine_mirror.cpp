@@ -16,6 +16,8 @@ using namespace protocol;
 constexpr std::size_t kMaxIndexDownloadCount = 16;
 // A faulty engine chooses the size of its own list. This holds 130,000 segments.
 constexpr std::uint64_t kMaxListBytes = 8 * kMebibyte;
+// Covers the restart of a peer.
+constexpr Duration kExhaustionTimeout = std::chrono::seconds(10);
 constexpr Duration kRereadInterval = std::chrono::seconds(5);
 constexpr Duration kMinRetryDelay = std::chrono::seconds(1);
 // Failed fetches, which read their whole segment, get the inverse of this as their share of time.
@@ -43,7 +45,7 @@ void EngineMirror::expect_snapshot(const EngineLedger& ledger, std::uint64_t min
 
 std::size_t EngineMirror::poll_mirror(const EngineLedger& ledger, MonotonicTime now) {
   const std::uint64_t version = store_->get_version();
-  is_complete_ = false;
+  is_complete_ = is_exhausted_ = false;
   // A read error may end, and all peers may have had it too.
   const bool should_reread = now >= reread_time_;
   if (should_reread) {
@@ -53,6 +55,7 @@ std::size_t EngineMirror::poll_mirror(const EngineLedger& ledger, MonotonicTime 
   // A failure leaves it false.
   bool is_complete = fetch_snapshots();
   bool has_indexes = expect_imported_output(ledger);
+  const bool has_snapshots_and_list = is_complete && has_indexes;
   if (planned_version_ != store_->get_version()) plan_segments(ledger);
   has_indexes &= fetch_indexes(should_reread);
   store_->get_output().set_awaits_index(!has_indexes);
@@ -60,7 +63,22 @@ std::size_t EngineMirror::poll_mirror(const EngineLedger& ledger, MonotonicTime 
   const std::size_t work_count = advance_fetch(now) + (store_->get_version() - version);
   client_->send_requests();
   is_complete_ = is_complete && version == store_->get_version();
+  if (!has_snapshots_and_list || version != store_->get_version() || !have_all_attempts_failed()) {
+    attempt_time_ = now;
+  }
+  is_exhausted_ = is_complete_ || now >= attempt_time_ + kExhaustionTimeout;
   return work_count;
+}
+
+bool EngineMirror::have_all_attempts_failed() const {
+  return client_->has_reachable_source() &&
+         std::ranges::all_of(missing_indexes_,
+                             [this](const ObjectDigest& index) {
+                               return client_->has_latest_attempt_failed(index.digest);
+                             }) &&
+         std::ranges::all_of(incomplete_segments_, [this](const auto& index) {
+           return retry_times_.contains(index->name.first_index);
+         });
 }
 
 std::optional<std::uint64_t> EngineMirror::find_unobtainable_index() const {

@@ -24,6 +24,9 @@ class EngineMirror {
   std::size_t poll_mirror(const protocol::EngineLedger& ledger, MonotonicTime now);
   // As of the latest poll. It ignores the segments that no source has any more.
   [[nodiscard]] bool is_complete() const { return is_complete_; }
+  // The same, but it also ignores what the reachable sources have failed to supply for 10 s, so
+  // that a dead one delays nothing for longer.
+  [[nodiscard]] bool is_exhausted() const { return is_exhausted_; }
   // The first index of the newest incomplete segment that the sources have failed to supply.
   [[nodiscard]] std::optional<std::uint64_t> find_unobtainable_index() const;
   [[nodiscard]] ObjectClient& get_client() const { return *client_; }
@@ -43,6 +46,7 @@ class EngineMirror {
   bool expect_imported_output(const protocol::EngineLedger& ledger);
   bool fetch_indexes(bool should_reread);
   bool select_segment(MonotonicTime now);
+  [[nodiscard]] bool have_all_attempts_failed() const;
   void join_segments(const SegmentName& name);
   void plan_segments(const protocol::EngineLedger& ledger);
   std::optional<ByteVector> poll_index(const ObjectDigest& digest);
@@ -51,6 +55,9 @@ class EngineMirror {
   EngineStore* store_;
   ObjectClient* client_;
   bool is_complete_ = false;
+  bool is_exhausted_ = false;
+  // When an attempt last had a prospect of success.
+  MonotonicTime attempt_time_ = MonotonicTime::clock::now();
   std::uint64_t snapshot_count_ = 0;
   std::uint64_t segment_count_ = 0;
   // The incomplete snapshots whose files have been looked for in the directory.

@@ -169,6 +169,11 @@ bool ObjectClient::has_failed(const crypto::Digest& digest) const {
   return object->second.has_failed && now_ < object->second.retry_time;
 }
 
+bool ObjectClient::has_latest_attempt_failed(const crypto::Digest& digest) const {
+  const auto object = objects_.find(digest);
+  return object != objects_.end() && object->second.has_failed;
+}
+
 bool ObjectClient::is_absent(const crypto::Digest& digest) const {
   const auto object = objects_.find(digest);
   return object != objects_.end() && object->second.is_absent;

@@ -47,6 +47,8 @@ class ObjectClient {
   // slow attempt goes on that two sources have declined. The second requires that all sources were
   // reachable.
   [[nodiscard]] bool has_failed(const crypto::Digest& digest) const;
+  // The same, but also while the next attempt runs.
+  [[nodiscard]] bool has_latest_attempt_failed(const crypto::Digest& digest) const;
   [[nodiscard]] bool is_absent(const crypto::Digest& digest) const;
 
  private:

@@ -81,6 +81,8 @@ struct ListedFiles {
   std::vector<WrittenSegment> segments;
   // No segment is missing from this entry to the end of the last one.
   std::uint64_t first_complete_index = 0;
+  // The end of the last range of output that an archive should have and lacks; 0 without one.
+  std::uint64_t last_missing_index = 0;
   // An AdminAction::kAcceptBuild has made the files void from this entry on.
   std::uint64_t first_void_index = UINT64_MAX;
   // Of an archive, which has no file with the last legacy index.

@@ -12,7 +12,7 @@ import pytest
 from harness.audit import SMALL_SEGMENTS, assert_failure
 from harness.cluster import REPLICA_IDS, Cluster
 from harness.exchange import Exchange
-from harness.waiting import wait_until
+from harness.waiting import TIMEOUT_SECONDS, wait_until
 from test_engine_copies import close_day, commit_fills, start_exchange
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
@@ -57,6 +57,8 @@ def test_output_is_archived_before_it_is_deleted_and_can_be_read(cluster: Cluste
                                               archive / "0"])
     assert replay.wait_for_exit() == 0, replay.read_stderr()
     assert '"unchecked_messages":0' in replay.read_stdout()
+    sorted((archive / "0").glob("*.output"))[2].unlink()
+    assert_failure(cluster.run_command(*tail, "--archive", archive / "0"), 1, "lacks output")
 
 
 def test_archiving_allocates_no_file_on_the_disk_of_the_engine(cluster: Cluster,
@@ -115,6 +117,20 @@ def test_returning_engine_archives_all_output_and_reports_a_missed_snapshot(clus
     for path in (archive / "1").glob("*.snapshot"):
         shutil.copy(path, archive / "0")
     assert verify_archive(cluster, archive / "0")["verified"]
+
+
+def test_dead_peer_does_not_keep_a_returning_engine_from_archiving(cluster: Cluster,
+                                                                   tmp_path: Path) -> None:
+    exchange = start_exchange(cluster, tmp_path / "archive", "--output-retention", 1)
+    exchange.stop_engines(2)
+    commit_segments(exchange, 3)
+    wait_until(lambda: len(list_names(exchange.get_directory(0), "output/*.output")) == 1,
+               "engine 0 has deleted its older output")
+    exchange.kill_engines(1)
+    exchange.start_engines(2)
+    result = json.loads(cluster.read_output("close-day", "--timeout", TIMEOUT_SECONDS))
+    assert result["engines"] == [0, 2]
+    assert not result["archived"] and "replica-2 can confirm" in result["pending"][-1]
 
 
 def test_output_that_was_deleted_before_the_archive_existed_is_reported(cluster: Cluster,
