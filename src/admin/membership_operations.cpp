@@ -14,6 +14,7 @@
 #include "config/config_file.h"
 #include "config/key_file.h"
 #include "config/layout.h"
+#include "config/market.h"
 
 namespace slotlog::admin {
 namespace {
@@ -243,6 +244,40 @@ bool is_spare_pending(const ClusterConfig& config, std::uint32_t id) {
   return key && key->get_public_key() == config.spares[id].key;
 }
 
+// No cluster.toml shows what a killed run has logged, so this file holds the request of an
+// unfinished addition to all partitions.
+fs::path get_spare_request_path(const ClusterConfig& config, std::uint32_t id) {
+  return config::get_spare_key_path(config::get_market_directory(config), id)
+      .replace_extension(".request");
+}
+
+// The id of a spare that has `plan` in some partitions, or has it with an address in all. Otherwise
+// the lowest id that is unused in all.
+std::uint32_t choose_market_spare_id(std::span<const ClusterConfig> market, const SparePlan& plan) {
+  std::optional<std::uint32_t> unused_id;
+  for (std::uint32_t id = 0; id < kMaxSpareCount; ++id) {
+    std::size_t use_count = 0;
+    std::size_t saved_count = 0;
+    bool has_equal_plan = true;
+    for (const ClusterConfig& config : market) {
+      if (id >= config.spares.size() || config.spares[id] == config::Spare{}) continue;
+      ++use_count;
+      saved_count += is_spare_pending(config, id) ? 0 : 1;
+      SparePlan saved_plan = make_spare_plan(config.spares[id]);
+      if (!saved_plan.host.empty()) {
+        saved_plan.port -= static_cast<std::uint16_t>(kPortsPerGroup * config.settings.partition);
+      }
+      has_equal_plan &= saved_plan == plan;
+    }
+    if (use_count == 0 && !unused_id) unused_id = id;
+    if (use_count > 0 && has_equal_plan && (!plan.host.empty() || saved_count < market.size())) {
+      return id;
+    }
+  }
+  if (unused_id) return *unused_id;
+  throw InputError(fmt::format("the market has its maximum of {} spares", kMaxSpareCount));
+}
+
 }  // namespace
 
 ClusterConfig wait_for_membership(OperatorClient& client) {
@@ -358,24 +393,32 @@ void finish_host_replacement(const fs::path& directory, const HostReplacement& r
   }
 }
 
-std::uint32_t choose_market_spare_id(std::span<const ClusterConfig> market,
-                                     const std::string& host) {
-  std::optional<std::uint32_t> unused_id;
+MarketSpareAddition begin_market_spare_addition(std::span<const ClusterConfig> market,
+                                                const SparePlan& plan) {
+  const File lock = lock_key_directory(market.front().directory);
+  const std::string request = describe_spare(plan);
   for (std::uint32_t id = 0; id < kMaxSpareCount; ++id) {
-    std::size_t use_count = 0;
-    std::size_t saved_count = 0;
-    bool is_on_host = true;
-    for (const ClusterConfig& config : market) {
-      if (id >= config.spares.size() || config.spares[id] == config::Spare{}) continue;
-      ++use_count;
-      saved_count += is_spare_pending(config, id) ? 0 : 1;
-      is_on_host &= boost::iequals(make_spare_plan(config.spares[id]).host, host);
-    }
-    if (use_count == 0 && !unused_id) unused_id = id;
-    if (use_count > 0 && is_on_host && saved_count < market.size()) return id;
+    const fs::path path = get_spare_request_path(market.front(), id);
+    if (!fs::exists(path)) continue;
+    const ByteVector contents = read_whole_file(path).value();
+    const std::string_view recorded_request(reinterpret_cast<const char*>(contents.data()),
+                                            contents.size());
+    if (recorded_request == request) return {id, true};
+    throw InputError(fmt::format(
+        "an unfinished run adds spare-{0} with `{1}`, not `{2}`. Repeat that command, or run "
+        "`slotlog remove-spare --id {0}` first",
+        id, recorded_request, request));
   }
-  if (unused_id) return *unused_id;
-  throw InputError(fmt::format("the market has its maximum of {} spares", kMaxSpareCount));
+  const std::uint32_t id = choose_market_spare_id(market, plan);
+  replace_file_durably(get_spare_request_path(market.front(), id),
+                       std::as_bytes(std::span(request)));
+  return {id, false};
+}
+
+void finish_market_spare_addition(std::span<const ClusterConfig> market, std::uint32_t id) {
+  const File lock = lock_key_directory(market.front().directory);
+  const fs::path path = get_spare_request_path(market.front(), id);
+  if (fs::exists(path)) remove_file_durably(path);
 }
 
 std::uint32_t add_spare(OperatorClient& client, const SpareAddition& addition) {
@@ -430,8 +473,10 @@ std::uint32_t add_spare(OperatorClient& client, const SpareAddition& addition) {
 
 void remove_spare(OperatorClient& client, std::uint32_t id) {
   commit_change(client, [&](const ClusterConfig& config) -> std::optional<MembershipChange> {
-    if (id >= config.spares.size())
+    if (id >= config.spares.size()) {
+      if (fs::exists(get_spare_request_path(config, id))) return std::nullopt;
       throw InputError(fmt::format("the cluster has no spare-{}", id));
+    }
     if (config.spares[id] == config::Spare{}) return std::nullopt;
     for (const link::PeerIdentity& node : config::list_nodes()) {
       if (config.find_spare(node) != id) continue;

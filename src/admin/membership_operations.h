@@ -59,10 +59,18 @@ std::vector<link::PeerIdentity> replace_host(OperatorClient& client,
 void finish_host_replacement(const std::filesystem::path& directory,
                              const HostReplacement& request);
 
-// The id of a spare on `host` whose addition has missed a partition of `market`, or else the lowest
-// that is unused in all.
-[[nodiscard]] std::uint32_t choose_market_spare_id(std::span<const config::ClusterConfig> market,
-                                                   const std::string& host);
+struct MarketSpareAddition {
+  std::uint32_t id = 0;
+  // Whether an earlier run has recorded the request.
+  bool is_repeated = false;
+};
+
+// Chooses the spare's id for all partitions, and records it with `plan`, which has the port of
+// partition 0. Throws InputError if an addition with another plan is unfinished.
+[[nodiscard]] MarketSpareAddition begin_market_spare_addition(
+    std::span<const config::ClusterConfig> market, const SparePlan& plan);
+// Removes that record, once all partitions have the spare and its bundle, or none has the spare.
+void finish_market_spare_addition(std::span<const config::ClusterConfig> market, std::uint32_t id);
 
 struct SpareAddition {
   SparePlan plan;

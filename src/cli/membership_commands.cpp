@@ -155,10 +155,19 @@ class AddSpareCommand final : public OperatorCommand {
   // A spare has one id in all partitions.
   ExitCode run_market(const Market& market) override {
     if (id_) return OperatorCommand::run_market(market);
-    const std::uint32_t id = admin::choose_market_spare_id(
-        market, parse_address(address_).value_or(link::NetworkEndpoint{}).host);
-    return report_outcomes(
+    const auto [id, is_repeated] = admin::begin_market_spare_addition(
+        market, make_plan(parse_address(address_).value_or(link::NetworkEndpoint{})));
+    const ExitCode exit_code = report_outcomes(
         run_partitions(list_partitions(market), {.arguments = {fmt::format("--id={}", id)}}));
+    // After an input error, only an earlier run can have logged the spare.
+    if (exit_code == ExitCode::kSuccess || (exit_code == ExitCode::kBadInput && !is_repeated)) {
+      admin::finish_market_spare_addition(market, id);
+    }
+    return exit_code;
+  }
+
+  [[nodiscard]] admin::SparePlan make_plan(const link::NetworkEndpoint& address) const {
+    return {address.host, address.port, role_ != "memnode", role_ != "replica"};
   }
 
   Json run_operation(admin::OperatorClient& client) override {
@@ -177,10 +186,8 @@ class AddSpareCommand final : public OperatorCommand {
     if (address_ && (address.port == 0 || address.port > max_port)) {
       throw InputError(fmt::format("the port is {}, expected 1 to {}", address.port, max_port));
     }
-    const std::uint32_t id = admin::add_spare(
-        client, {{address.host, address.port, role_ != "memnode", role_ != "replica"},
-                 id_,
-                 colocates_memnodes_});
+    const std::uint32_t id =
+        admin::add_spare(client, {make_plan(address), id_, colocates_memnodes_});
     const config::ClusterConfig config = config::load_cluster_config(client.get_config().directory);
     return {{"spare", id},
             {"bundle", admin::write_bundle(config, config::format_spare_name(id),
@@ -196,6 +203,12 @@ class AddSpareCommand final : public OperatorCommand {
 class RemoveSpareCommand final : public OperatorCommand {
   void add_own_options(OptionParser& parser) override {
     parser.add_option("--id", id_, "A spare that holds no seat").set_required();
+  }
+
+  ExitCode run_market(const Market& market) override {
+    const ExitCode exit_code = OperatorCommand::run_market(market);
+    if (exit_code == ExitCode::kSuccess) admin::finish_market_spare_addition(market, id_);
+    return exit_code;
   }
 
   Json run_operation(admin::OperatorClient& client) override {
