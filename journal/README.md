@@ -34,6 +34,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Flow control](flow-control.md)
 - [Saturated links](saturated-links.md)
 - [Many sessions, clients and subscribers](many-sessions.md)
+- [When the log stops, and what it says](stopped-log.md)
 
 ## The commit path
 
@@ -81,6 +82,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [One fetcher for certified data](one-fetcher.md)
 - [Resuming after a crash or a recovery](resumption.md)
 - [Extracts that are complete without showing other firms' orders](extracts.md)
+- [What an archive covers](archive-coverage.md)
 
 ## Membership, sites and partitions
 
@@ -95,6 +97,8 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [The CPU of an idle partition](idle-cpu.md)
 - [Promoting a second site](site-promotion.md)
 - [The standby reads one replica](standby-source.md)
+- [The checks of a failover](failover-checks.md)
+- [One account for a user in all partitions](users-of-a-market.md)
 
 ## Engines and market data
 
@@ -120,6 +124,8 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Orders that the gateway discards, repeats or commits late](gateway-order-limits.md)
 - [From the commit to the firm: where the time goes](commit-to-firm.md)
 - [Logging in 10,000 users](gateway-logins.md)
+- [Deciding a value from three answers](three-answers.md)
+- [Safe defaults of the gateway, the publisher and subscribers](safe-defaults-of-readers.md)
 
 ## Operation
 
@@ -129,6 +135,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [What healthy means](health.md)
 - [Status that always answers](status-always-answers.md)
 - [The commit latency histogram](latency-metric.md)
+- [Repeated operator commands](repeated-operator-commands.md)
 
 ## Measurements
 

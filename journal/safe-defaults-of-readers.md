@@ -50,3 +50,18 @@ and steal time was 0.5 s over all cores in 30 s. So only the medians mean anythi
 | `--no-durable` | 304; 18; 57 | 9,866; 4,352; 6,072 |
 
 So the default adds about 1 ms on that disk.
+
+The gateway's cost, from `slotlog bench --interface gateway --transport network --size 64 --duration 10`, with 0.4.0 (`9ad83eb4`, not durable) and `3337be71` alternately, on an
+otherwise idle 32-vCPU AMD EPYC virtual machine. Steal time was 0.2 to 1.4 s over all cores in each round of 76 s. Every run was verified. The three logs share one device.
+
+| Rate, log device | Release | Answer p50 (us) | Answer p99 (us) | Generator lag p50 (us) |
+|---|---|---|---|---|
+| 0.1M/s, virtual disk with ext4 | 0.4.0 | 167; 192; 185 | 379; 490; 457 | 0.3; 0.4; 0.4 |
+| | Durable | 1,188; 1,221; 1,172 | 2,703; 2,540; 3,195 | 0.4; 0.4; 0.3 |
+| 1.5M/s, that disk | 0.4.0 | 692; 848; 864 | 2,179; 4,882; 2,769 | 214; 232; 249 |
+| | Durable | 2,769; 2,802; 2,671 | 12,386; 19,268; 15,139 | 171; 189; 214 |
+| 1.5M/s, tmpfs | 0.4.0 | 733; 807; 946 | 2,376; 3,097; 3,588 | 206; 251; 222 |
+| | Durable | 1,155; 1,139; 1,188 | 7,832; 8,847; 6,259 | 226; 243; 237 |
+
+So it adds 1 ms at a low rate and 2 ms at the full one, which it holds. The standard commit on shared memory, in the same rounds with the logs on tmpfs, is unchanged:
+a p50 of 10.7, 12.1 and 12.6 us with 0.4.0, and 10.6, 11.2 and 11.8 us now; a p99 of 77, 95 and 91 us, against 70, 85 and 91.
