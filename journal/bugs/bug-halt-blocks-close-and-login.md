@@ -13,5 +13,5 @@ halt, the session opens exactly its next generation and closes that. If another 
 just ends. The gateway does the same for a connected user whose day closes. `close_session()` is unchanged,
 because it promises to resend the orders.
 
-**Tests.** `test_logout_and_login_do_not_wait_for_the_end_of_a_halt` and
-`test_blocked_order_of_a_connected_user_ends_with_its_day`.
+**Tests.** `test_order_that_a_halt_blocks_in_flight_ends_the_connection` and
+`test_halted_order_ends_the_connection_unless_engines_answer_it`.

@@ -8,4 +8,4 @@
 
 **Fix.** The resume clears it.
 
-**Tests.** `test_each_halt_reports_its_first_discarded_order`.
+**Tests.** `test_log_position_decides_the_answer_across_halts`.

@@ -8,4 +8,4 @@
 
 **Fix.** It gives reject code `S`.
 
-**Tests.** `test_unreadable_user_file_is_not_a_wrong_password`.
+**Tests.** `test_invalid_user_file_is_neither_a_wrong_password_nor_a_user`.
