@@ -43,8 +43,8 @@ Two wrong guesses:
 
 ## The model
 
-With the earlier rules it fails: `unchecked_close`, `unchecked_resume` and `generation_trades`. It no longer has the property "one owner per day", because a late partition passes the
-days that it missed with the latest table, halted. Three variants of a move went with that property. A partial or reordered move is now harmless, because no close applies it.
+With the earlier rules it fails: `unchecked_close`, `unchecked_resume` and `generation_trades`. "One owner per day" now counts only open partitions, because a late one passes the
+days that it missed with the latest table, halted. It holds in 7.5 and 15.1 million states. Three variants of a move, and the bounds of four days and of two operators with three partitions, are gone. A partial or reordered move is now harmless, because no close applies it.
 
 A test of this change found four more ways to two owners, all in what a new generation or a late partition took for current. Each has a file in `bugs/`.
 Its random campaign hit none of them in 11 seeds, with 550 steps and 43,878 probe orders, although 0.4.0 fails its first three seeds. All came from reading.

@@ -23,7 +23,7 @@
 #define MOVE_WITHDRAWN 2
 #define LATE_PARTITION_TRADES 3
 
-hidden byte trading_tables_agree;
+hidden byte trading_tables_agree, key_trades_in_one_partition_per_day;
 hidden byte member, operator_id, owners, trading_count, latest, earliest_day, tables;
 hidden byte next_tables, with_moves, unsettled, late;
 
@@ -57,6 +57,10 @@ byte unchanged[OPERATOR_COUNT];
 /* Lost, and not rebuilt yet. */
 byte lost;
 bool has_missed_move;
+#ifdef CHECKS_DAYS
+/* By day, those that have traded the key. Not for a recovery, which repeats days. */
+byte day_owners[LAST_DAY + 1];
+#endif
 /* The operators whose command has read the cluster.toml files of the current site. */
 byte current_operators;
 
@@ -72,7 +76,12 @@ inline check_properties() {
     if
     :: !IS_STOPPED(logs[member]) && !HAS(lost, member) ->
       trading_count++;
-      owners = owners | (1 << TODAY(logs[member]))
+      owners = owners | (1 << TODAY(logs[member]));
+#ifdef CHECKS_DAYS
+      day_owners[DAY(logs[member])] =
+          day_owners[DAY(logs[member])] | ((TODAY(logs[member]) == member) << member);
+      CHECK(key_trades_in_one_partition_per_day, IS_SINGLE(day_owners[DAY(logs[member])]))
+#endif
     :: else
     fi
   }

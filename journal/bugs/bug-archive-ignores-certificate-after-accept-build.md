@@ -1,7 +1,7 @@
 # `verify` missed a certificate that followed `accept-build`
 
 **Found by.** An independent test of the archive fixes, by a model (reproduction
-`break2_archive_ignores_certificate_after_accept_build`).
+`archive_ignores_certificate_after_accept_build`).
 
 **Symptom.** It reported a snapshot as missing that the archive had.
 

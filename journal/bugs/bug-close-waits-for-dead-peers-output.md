@@ -1,6 +1,6 @@
 # A close waited for the output of a dead engine
 
-**Found by.** An independent test of the archive fixes, by a model (reproduction `break2_close_waits_for_dead_peers_output`). The
+**Found by.** An independent test of the archive fixes, by a model (reproduction `close_waits_for_dead_peers_output`). The
 wait for obtainable output had introduced it.
 
 **Symptom.** A returning engine lacked output that its only running peer had trimmed. Its replica archived nothing more, and

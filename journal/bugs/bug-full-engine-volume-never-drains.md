@@ -1,6 +1,6 @@
 # An archive outage filled the volumes of the engines for good
 
-**Found by.** An independent test of the archive fixes, by a model (reproduction `break2_full_engine_volume_never_drains`). The
+**Found by.** An independent test of the archive fixes, by a model (reproduction `full_engine_volume_never_drains`). The
 hold of unarchived output had introduced it.
 
 **Symptom.** After the outage no engine could delete anything, and no firm got output.

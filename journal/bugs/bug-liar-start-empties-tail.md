@@ -1,6 +1,6 @@
 # A lying replica made `tail` print nothing
 
-- **Found by:** an independent test of the readers' fixes, by a model (reproduction `break1_liar_start_empties_tail`).
+- **Found by:** an independent test of the readers' fixes, by a model (reproduction `liar_start_empties_tail`).
   No release had it.
 - **Symptom:** A liar raised its start by one for seven attempts, and then reported 10^12. `tail` started there and
   exited with 0.

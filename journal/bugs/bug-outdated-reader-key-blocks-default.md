@@ -1,7 +1,7 @@
 # An outdated reader's key file failed `tail --stream` and the publisher
 
 - **Found by:** an independent test of the readers' fixes, by a model (reproduction
-  `break1_outdated_reader_key_blocks_default`). No release had it.
+  `outdated_reader_key_blocks_default`). No release had it.
 - **Symptom:** After `rotate-key reader-0 --public-key`, both failed with a wrong key although the directory had
   `subscriber-0`.
 - **Cause:** The default was the first reader's file that existed.

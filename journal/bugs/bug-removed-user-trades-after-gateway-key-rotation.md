@@ -1,7 +1,7 @@
 # A removed user traded on at a gateway without the rotated key
 
 - **Found by:** an independent test of the readers' fixes, by a model (reproduction
-  `break1_removed_user_trades_after_gateway_key_rotation`).
+  `removed_user_trades_after_gateway_key_rotation`).
 - **Symptom:** `gateway-user --remove` exited with 0, and an order 15 s later was accepted.
 - **Cause:** That gateway cannot ask for disconnections, and the command skipped it as unreachable.
 - **Fix:** The command exits with 1 and names an unreachable gateway. The connection itself lasts

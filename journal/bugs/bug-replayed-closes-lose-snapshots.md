@@ -1,6 +1,6 @@
 # Snapshots of replayed closes were deleted before the replica linked them
 
-**Found by.** An independent test of the archive fixes, by a model (reproduction `break2_replayed_closes_lose_snapshots`).
+**Found by.** An independent test of the archive fixes, by a model (reproduction `replayed_closes_lose_snapshots`).
 
 **Symptom.** After the engines replayed 16 short days, an archive lacked one or two snapshots, and reported that.
 

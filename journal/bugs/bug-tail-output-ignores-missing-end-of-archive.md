@@ -1,7 +1,7 @@
 # `tail --output` ignored the missing end of the archived output
 
 **Found by.** An independent test of the archive fixes, by a model (reproduction
-`break2_tail_output_ignores_missing_end_of_archive`).
+`tail_output_ignores_missing_end_of_archive`).
 
 **Symptom.** It printed 400 of 600 messages, and exited with 0.
 
