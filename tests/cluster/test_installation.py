@@ -71,7 +71,8 @@ def prefix(cluster: Cluster, tmp_path: Path) -> Path:
 
 
 def test_find_package(cluster: Cluster, tmp_path: Path, prefix: Path) -> None:
-    assert {path.name for path in (prefix / "bin").iterdir()} == {"slotlog", "matching_engine"}
+    assert {path.name for path in (prefix / "bin").iterdir()} == {
+        "slotlog", "matching_engine", "slotlog-hide-replica-data"}
     check_programs_commit(cluster, build_project(tmp_path, "find_package(slotlog 0.1 REQUIRED)",
                                                  f"-DCMAKE_PREFIX_PATH={prefix}"))
 
