@@ -27,9 +27,10 @@ class EngineRecorder(EngineSet):
 
         def has_delivered() -> bool:
             self._check_programs_are_running()
-            last_lines = (read_lines(engine.stdout_path)[-1:]
-                          for engine in self._running_engines.values())
-            return (all(line and int(line[0].split()[0]) >= last_index for line in last_lines)
+            # An engine that recomputes missing output prints earlier indexes after its latest one.
+            return (all(any(int(line.split()[0]) >= last_index
+                            for line in reversed(read_lines(engine.stdout_path)))
+                        for engine in self._running_engines.values())
                     and all(reader.read_stdout().count("\n") >= order_counts[firm]
                             for firm, reader in self._readers.items()))
 
