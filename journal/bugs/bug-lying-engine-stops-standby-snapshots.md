@@ -9,3 +9,5 @@
 **Fix.** A download that two engines have declined counts as failed after 10 s, so the standby changes to a later certified snapshot. Without one it goes on, because the third engine may be the only correct source.
 
 **Tests.** `Fetcher.ReportsThePeersThatLackASlowObject` covers the fetcher's part. The suite has no engine that answers slowly.
+
+**Still open.** The reproduction failed in 1 of 4 later runs, on a loaded host. The probable cause is a deleted output index that the liar serves in the same way. That is not confirmed.
