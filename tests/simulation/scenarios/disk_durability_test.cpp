@@ -169,6 +169,22 @@ TEST_P(DiskDurability, StallOfASharedDiskKeepsTheView) {
   }
 }
 
+// No peer can answer a message that waits for the sync, so no timeout may expire meanwhile.
+TEST_P(DiskDurability, TimersStopDuringTheReplicasOwnSlowSync) {
+  start_cluster();
+  cluster_->set_remaining_orders(100);
+  cluster_->run_for(2ms);
+  for (const ReplicaId id : kReplicaIds) set_sync_stalled(id, true);
+  cluster_->run_for(20ms);
+  const MonotonicTime stop_time = get_status(kLeader).timer_time;
+  cluster_->run_for(20ms);
+  EXPECT_EQ(get_status(kLeader).timer_time, stop_time);
+
+  for (const ReplicaId id : kReplicaIds) set_sync_stalled(id, false);
+  commit_orders(5);
+  EXPECT_GT(get_status(kLeader).timer_time, stop_time);
+}
+
 TEST_P(DiskDurability, ReplicaWhoseDiskHangsIsExcludedAndReadmitted) {
   start_cluster();
   set_sync_stalled(kLeader, true);

@@ -179,6 +179,31 @@ TEST_P(LatencyBound, NoBehaviorStopsCommitsFor10MillisecondsOnAHostWithoutPauses
   }
 }
 
+// A full view would restart the timers of a member that stalls the pair from its start.
+TEST_P(LatencyBound, PairWithoutACommitRequestsNoFullView) {
+  parameters_.settings.min_timeout = 30ms;
+  // An uncommitted signed resend would also defer the readmission.
+  parameters_.resend_timeout = 1s;
+  start_cluster();
+  start_load();
+  std::size_t full_request_count = 0;
+  get_network().set_filter([&](const Envelope& envelope) {
+    if (!envelope.source.is_replica() || !envelope.destination.is_replica()) return true;
+    const auto message = decode_message<PeerMessage>(envelope.bytes).value();
+    const auto* request = std::get_if<ViewRequest>(&message);
+    if (request != nullptr && is_full_view(request->view)) ++full_request_count;
+    return !std::holds_alternative<Propose>(message);
+  });
+  wait_until("a pair has started", [&] { return !is_full_view(get_status(kFollower).view); });
+  const std::size_t entry_count = count_entries();
+  cluster_->run_for(10 * parameters_.settings.min_probation);
+  EXPECT_EQ(count_entries(), entry_count);
+  EXPECT_EQ(full_request_count, 0U);
+
+  get_network().set_filter([](const Envelope&) { return true; });
+  wait_for_full_view();
+}
+
 TEST_P(LatencyBound, TimeoutFollowsTheLongestPauseUnderLoad) {
   parameters_.correct_client_count = 1;
   parameters_.order_interval = 20ms;
