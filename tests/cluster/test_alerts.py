@@ -21,7 +21,7 @@ def start_recording(cluster: Cluster) -> AlertRecorder:
     cluster.start(minimum_failure_timeout_us=2_000_000, disk_warning_percent=0)
     cluster.wait_until_healthy()
     recorder = AlertRecorder(cluster)
-    assert recorder.list_alerts() == set()
+    recorder.check_alerts(set())
     return recorder
 
 
@@ -34,13 +34,13 @@ def test_no_alert_fires_under_load_until_memory_nodes_fail(cluster: Cluster) -> 
     with run_checked_load(cluster):
         # Longer than a memory node may take to answer.
         time.sleep(2)
-        assert recorder.list_alerts() == set()
+        recorder.check_alerts(set())
         cluster.kill_nodes("memnode-0")
         wait_until(lambda: count_memnodes() == {2}, "memnode-0 is down")
-        assert recorder.list_alerts() == {"SlotlogMemnodeDown"}
+        recorder.check_alerts({"SlotlogMemnodeDown"})
         cluster.nodes["memnode-1"].pause()
         wait_until(lambda: count_memnodes() == {1}, "memnode-1 is down")
-        assert recorder.list_alerts() == {"SlotlogMemnodeDown", "SlotlogMemnodeQuorumLost"}
+        recorder.check_alerts({"SlotlogMemnodeDown", "SlotlogMemnodeQuorumLost"})
         cluster.nodes["memnode-1"].resume()
 
 
@@ -51,7 +51,7 @@ def test_the_first_burst_of_a_faulty_firm_fires_once(cluster: Cluster) -> None:
         "--behavior", "random-messages", "--duration", 0.3])
     firm.wait_for_exit()
     wait_until(lambda: 'source="firm-1"' in scrape_metrics(cluster, 0), "the firm has a series")
-    assert recorder.list_alerts() == {"SlotlogFaultySender"}
+    recorder.check_alerts({"SlotlogFaultySender"})
     # The replicas may have read more of the burst since the last scrape.
     wait_until(lambda: recorder.list_alerts() == set(), "the alert has ended")
 
@@ -60,7 +60,7 @@ def test_stopped_replicas_fire(cluster: Cluster) -> None:
     recorder = start_recording(cluster)
     cluster.kill_nodes("replica-2")
     cluster.commit_orders(1)
-    assert recorder.list_alerts() == {"SlotlogReplicaDown"}
+    recorder.check_alerts({"SlotlogReplicaDown"})
     cluster.kill_nodes("replica-1")
     assert {"SlotlogReplicaDown", "SlotlogUnavailable"} <= recorder.list_alerts()
 
@@ -78,8 +78,7 @@ def test_a_lost_spare_fires(cluster: Cluster) -> None:
     with freeze_thread(cluster.nodes["replica-2"], "writer"):
         cluster.commit_orders(1)
         wait_until(lambda: read_metric(cluster, 2, "slotlog_disk_stalled"), "the disk has stalled")
-        assert recorder.list_alerts() == {"SlotlogSettingsDiffer", "SlotlogFileLost",
-                                          "SlotlogDiskError"}
+        recorder.check_alerts({"SlotlogSettingsDiffer", "SlotlogFileLost", "SlotlogDiskError"})
 
 
 def test_a_reinstalled_host_without_its_engine_fires(cluster: Cluster) -> None:
@@ -87,10 +86,10 @@ def test_a_reinstalled_host_without_its_engine_fires(cluster: Cluster) -> None:
     engines = start_engines(cluster)
     wait_until(lambda: len(cluster.get_status()["engines"]) == 3, "an engine reports")
     cluster.wait_until_healthy()
-    assert recorder.list_alerts() == set()
+    recorder.check_alerts(set())
     engines[2].terminate()
     cluster.stop_nodes("replica-2")
     shutil.rmtree(cluster.directory / "replica-2" / "engine")
     cluster.start_nodes("replica-2")
     cluster.wait_until_healthy("--ignore", "engines")
-    assert recorder.list_alerts() == {"SlotlogEngineAbsent"}
+    recorder.check_alerts({"SlotlogEngineAbsent"})

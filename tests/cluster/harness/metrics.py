@@ -3,6 +3,7 @@
 import json
 import re
 import subprocess
+import time
 import urllib.request
 from collections import defaultdict
 from pathlib import Path
@@ -14,6 +15,8 @@ ALERTS_PATH = DEPLOY_DIRECTORY / "prometheus" / "alerts.yml"
 # Longer than every `for` of the rules.
 PHASE_MINUTES = 7
 SAMPLES_PER_MINUTE = 4
+# The shortest `for` of the rules.
+MIN_PENDING_SECONDS = 15
 
 
 def run_checker(*command: object, stdin: str = "") -> str:
@@ -43,6 +46,16 @@ class AlertRecorder:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._scrapes: list[dict[str, str]] = []
+
+    def check_alerts(self, expected: set[str]) -> None:
+        """A state that ends within MIN_PENDING_SECONDS fires no alert, so its scrape is replaced.
+
+        A counter's increase remains in the next scrape, so it still fires.
+        """
+        deadline = time.monotonic() + MIN_PENDING_SECONDS
+        while (alerts := self.list_alerts()) != expected and time.monotonic() < deadline:
+            self._scrapes.pop()
+        assert alerts == expected
 
     def list_alerts(self) -> set[str]:
         """Scrapes, and returns the alerts that fire at any time while that scrape is held."""
