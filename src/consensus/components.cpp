@@ -116,6 +116,7 @@ void Core::Components::send_core_state() {
       context.phase == Phase::kActive ? selector.is_working() : context.phase == Phase::kNonMember,
       context.is_overloaded(),
       context.is_blocked,
+      follow_value(sent_state_.round_trip_ns, detector.get_round_trip()),
       follow_value(sent_state_.timeout_ns, context.timeout),
       follow_value(sent_state_.failure_timeout_ns, context.failure_timeout),
       follow_value(sent_state_.delay_threshold_ns, context.delay_threshold)};
@@ -153,7 +154,7 @@ void Core::Components::report_commits() {
   if (std::exchange(reported_batch_number_, committed.batch_number) == committed.batch_number) {
     return;
   }
-  detector.note_commit();
+  detector.note_commit(committed.batch_number);
   if (context.phase == Phase::kActive && !is_full_view(context.get_view())) {
     context.send_message(get_non_member(context.get_view()), Committed{committed});
   }

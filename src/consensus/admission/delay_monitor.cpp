@@ -7,6 +7,9 @@ namespace {
 constexpr Duration kSampleInterval = std::chrono::microseconds(250);
 // While the lane commits, a score needs at least this many late samples to reach its limit.
 constexpr int kMinLateSamples = 8;
+// On a long path the failure timeout is only two to four delay thresholds, which consecutive pauses
+// of a correct member fill. These round trips are 16 to 32 thresholds, as the limit is in a rack.
+constexpr int kRoundTripsPerLimit = 256;
 // A late sample adds this to its firm's score, and a prompt one subtracts 1. The firm should sign
 // once the score is at the threshold, and has been above 0 for two failure timeouts.
 constexpr unsigned kLateSampleScore = 2;
@@ -48,6 +51,7 @@ void DelayMonitor::reset_scores() {
     scores->samples.clear();
     scores->values = {};
     scores->awaited_member.reset();
+    scores->late_samples = {};
   }
   waiting_firm_.reset();
   reset_time_ = context_.get_time();
@@ -88,10 +92,12 @@ void DelayMonitor::sample_pending_orders() {
 
 // Pauses can raise the delay threshold above the clients' resend timeout, and a member that ignores
 // unsigned orders must still have late samples. A client that was told to sign does so at once.
+// On a long path, the others resend after about one retry timeout, and cover later orders too.
 void DelayMonitor::note_client_resend(SessionId session) {
+  const Duration min_wait = std::max(context_.settings.min_retry_timeout, context_.timeout / 4);
   for (Sample& sample : unsigned_scores_.samples) {
     if (sample.session == session && !sample.bypassed_member &&
-        context_.get_time() >= sample.start_time + context_.timeout &&
+        context_.get_time() >= sample.start_time + min_wait &&
         !admission_.is_voted(session, sample.sequence)) {
       sample.bypassed_member = admission_.find_awaited_member(get_slot(session));
     }
@@ -163,6 +169,11 @@ void DelayMonitor::advance_scores(Scores& scores) {
   }
 }
 
+bool DelayMonitor::is_pending(const Sample& sample) const {
+  return !context_.table.get_cursor(get_slot(sample.session))
+              .is_resolved(sample.session, sample.sequence);
+}
+
 // A firm that delays its link only defers its own samples.
 bool DelayMonitor::defer_sample(Sample sample) {
   const SessionSlot slot = get_slot(sample.session);
@@ -206,17 +217,32 @@ void DelayMonitor::finish_sample(Scores& scores, const Sample& sample) {
     const FirmId firm = get_firm(slot);
     if (!scores.is_signed && std::exchange(waiting_firm_, firm).value_or(firm) == firm) return;
   }
+  std::optional<Sample>& late_sample = scores.late_samples[*member];
+  if (!late_sample || !is_pending(*late_sample)) late_sample = sample;
   // A signed order that does not commit at all has its censorship timer.
   if (!scores.is_signed && is_waiting) scores.awaited_member = member;
   if (!is_firm_delay(scores)) add_delay(scores, *member, weight);
 }
 
 // Only the leader knows which follower is late, so in a full view a follower lets it act first.
-void DelayMonitor::add_delay(Scores& scores, ReplicaId member, Duration delay) {
+// A member gets the limit in round trips only while it delays no order for a whole timeout.
+Duration DelayMonitor::get_score_limit(const std::optional<Sample>& late_sample) const {
   const bool defers_to_leader = is_full_view(context_.get_view()) && !context_.is_leader();
-  const Duration timeout = context_.failure_timeout * (defers_to_leader ? 3 : 2) / 2;
-  const bool is_stopped = context_.get_time() >= commit_time_ + timeout;
-  const Duration limit = is_stopped ? timeout : context_.extend_timeout(timeout);
+  const int half_count = defers_to_leader ? 3 : 2;
+  const MonotonicTime now = context_.get_time();
+  const Duration timeout = context_.failure_timeout * half_count / 2;
+  if (now >= commit_time_ + timeout) return timeout;
+  const Duration limit = context_.extend_timeout(timeout);
+  if (late_sample && now >= late_sample->start_time + timeout && is_pending(*late_sample)) {
+    return limit;
+  }
+  const Duration path_limit =
+      std::min(kRoundTripsPerLimit * context_.round_trip, context_.settings.max_timeout);
+  return std::max(limit, path_limit * half_count / 2);
+}
+
+void DelayMonitor::add_delay(Scores& scores, ReplicaId member, Duration delay) {
+  const Duration limit = get_score_limit(scores.late_samples[member]);
   Duration& value = scores.values[member];
   if (value == Duration{}) scores.onset_times[member] = context_.get_time();
   value += delay;

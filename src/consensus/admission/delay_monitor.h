@@ -15,7 +15,7 @@ namespace slotlog::consensus {
 // if it has not committed within the delay threshold.
 //
 // A member's score rises with the time that late samples cover, and falls with the time that the
-// prompt ones cover. It reaches the failure timeout only if most firms wait for that member. A firm
+// prompt ones cover. It reaches its limit only if most firms wait for that member. A firm
 // that waits while the others do not is told to sign, and signed orders have scores of their own.
 class DelayMonitor {
  public:
@@ -65,6 +65,8 @@ class DelayMonitor {
     MonotonicTime update_time;
     // For whom the latest sample waited, if it was late and the lane has not committed since.
     std::optional<ReplicaId> awaited_member;
+    // One of the samples that raised each value. A later one replaces it once it has committed.
+    PerReplica<std::optional<Sample>> late_samples;
   };
 
   // A firm's samples since its score was 0.
@@ -77,12 +79,14 @@ class DelayMonitor {
   [[gnu::noinline]] void sample_order(SessionId session, std::uint64_t sequence);
   void add_sample(SessionId session, std::uint64_t sequence);
   void queue_sample(const Sample& sample);
+  [[nodiscard]] bool is_pending(const Sample& sample) const;
   // Returns false if the due, unsigned `sample` cannot still be on its way to a member.
   bool defer_sample(Sample sample);
   void sample_pending_orders();
   [[nodiscard]] bool is_firm_delay(const Scores& scores) const;
   void advance_scores(Scores& scores);
   void finish_sample(Scores& scores, const Sample& sample);
+  [[nodiscard]] Duration get_score_limit(const std::optional<Sample>& late_sample) const;
   void add_delay(Scores& scores, ReplicaId member, Duration delay);
   void track_firm(SessionSlot slot, bool is_late, bool is_flowing);
 

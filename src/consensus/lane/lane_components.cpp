@@ -73,6 +73,7 @@ void Lane::Components::handle_input(const CoreState& state) {
   context.is_blocked = state.is_blocked;
   context.is_working = state.is_working;
   context.is_overloaded = state.is_overloaded;
+  context.round_trip = Duration(state.round_trip_ns);
   context.timeout = Duration(state.timeout_ns);
   context.failure_timeout = Duration(state.failure_timeout_ns);
   context.delay_threshold = Duration(state.delay_threshold_ns);

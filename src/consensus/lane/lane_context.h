@@ -83,6 +83,7 @@ struct LaneContext : BasicContext<LaneContext> {
   SessionTable table;
   // These, and the phase, the recovering flag and the timeouts, are the last CoreState.
   View view{};
+  Duration round_trip{};
   bool is_working = false;
   bool is_overloaded = false;
   bool is_blocked = false;

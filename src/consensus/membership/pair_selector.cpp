@@ -47,7 +47,7 @@ void PairSelector::record_pair(ReplicaId partner) {
 // The view continues meanwhile, and commits if its members let it.
 bool PairSelector::is_renewal_deferred() {
   return latest_pair_ &&
-         !detector_.is_intact(get_third_replica(context_.get_id(), latest_pair_->partner)) &&
+         !detector_.can_take_over(get_third_replica(context_.get_id(), latest_pair_->partner)) &&
          !context_.clock.is_due(latest_pair_->seal_time + renewal_interval_.get_delay());
 }
 
@@ -111,7 +111,7 @@ bool PairSelector::should_leave(const Suspicion& suspicion) {
   }
   const auto is_replacement = [&](ReplicaId peer) {
     const View view = context_.get_view();
-    return detector_.is_intact(peer) &&
+    return detector_.can_take_over(peer) &&
            (is_full_view(view) ? peer != suspicion.suspect : !is_member(view, peer));
   };
   if (!suspicion.is_stall || std::ranges::any_of(context_.peers, is_replacement)) return true;
@@ -145,7 +145,8 @@ void PairSelector::begin_leaving(const Suspicion& suspicion) {
 // The replicas' timeouts differ, so a peer that another one found silent may only be overdue here.
 std::optional<ReplicaId> PairSelector::choose_partner() const {
   const auto get_cost = [&](ReplicaId peer) {
-    return std::tuple(!detector_.is_intact(peer), detector_.is_overdue(peer), failure_times_[peer],
+    return std::tuple(!detector_.is_intact(peer), detector_.is_overdue(peer),
+                      detector_.is_far_behind(peer), failure_times_[peer],
                       requests_.find_offer(peer) == nullptr, peer != partner_, peer);
   };
   const ReplicaId best = std::ranges::min(context_.peers, {}, get_cost);

@@ -101,7 +101,8 @@ bool ProgressMonitor::has_replacement() const {
   if (!registers_.has_answering_quorum()) return false;
   if (is_full_view(view)) return true;
   const ReplicaId third = get_non_member(view);
-  return detector_.is_intact(third) && !detector_.is_slow(third) && detector_.is_keeping_up(third);
+  return detector_.can_take_over(third) && !detector_.is_slow(third) &&
+         detector_.is_keeping_up(third);
 }
 
 void ProgressMonitor::check_probe(const Probe& probe) {

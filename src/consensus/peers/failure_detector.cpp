@@ -13,6 +13,8 @@ constexpr std::size_t kRememberedPings = 256;
 constexpr int kRetriesPerFailure = 8;
 constexpr int kPairShapeCount = 3;
 constexpr int kMaxPairCount = 16;
+// Per Settings::max_timeout. A replica that fetches every batch lags by less than one interval.
+constexpr int kCommitSampleCount = 16;
 
 }  // namespace
 
@@ -40,10 +42,15 @@ bool FailureDetector::has_recent_commit() const {
   return context_.get_time() < commit_time_ + kBusyPeriod;
 }
 
-void FailureDetector::note_commit() {
+void FailureDetector::note_commit(std::uint64_t batch_number) {
   note_activity();
   commit_time_ = context_.get_time();
   pair_count_ = 0;
+  if (commit_time_ - commit_sample_time_ >=
+      std::max(context_.settings.max_timeout / kCommitSampleCount, silence_timeout_)) {
+    commit_samples_ = {commit_samples_[1], batch_number};
+    commit_sample_time_ = commit_time_;
+  }
 }
 
 void FailureDetector::update_timeouts() {
@@ -58,9 +65,10 @@ void FailureDetector::update_timeouts() {
   context_.timeout = std::min(backoff_factor * (retry_floor + network_time + memnode_time / 2),
                               settings.max_timeout / 3);
   const Duration path_time = kRetriesPerFailure * network_time + memnode_time;
-  const Duration base_timeout =
-      std::max(settings.min_timeout + path_time,
-               std::min(pauses_.get_peer_pause() + path_time, settings.get_max_floor()));
+  // A long path leaves no room below the highest floor, so pauses add up to 16 round trips there.
+  const Duration pause_cap = std::max(settings.get_max_floor(), path_time + 4 * network_time);
+  const Duration base_timeout = std::max(settings.min_timeout + path_time,
+                                         std::min(pauses_.get_peer_pause() + path_time, pause_cap));
   const Duration uncapped_timeout = base_timeout + pauses_.get_timeout_allowance();
   silence_timeout_ = std::min(uncapped_timeout, settings.max_timeout);
   // A third of the capped timeout could be less than a view change takes on a slow disk.
@@ -74,7 +82,10 @@ void FailureDetector::update_timeouts() {
   });
   context_.is_blocked = is_storage_blocked() || !has_prompt_peer();
   if (context_.is_blocked) context_.blocked_time = context_.get_time();
-  context_.delay_threshold = retry_floor / 4 + 2 * network_time + pause_time / 2;
+  // Each message of a commit may wait for a peer's pause. The cap keeps a rack's threshold low.
+  const Duration delay_floor =
+      std::max(retry_floor / 4, std::min(pauses_.get_peer_pause(), 2 * network_time));
+  context_.delay_threshold = delay_floor + 2 * network_time + pause_time / 2;
   if (!is_full_view(context_.get_view())) context_.delay_threshold += memnode_time;
   if (context_.is_signed_pair()) context_.delay_threshold += retry_floor;
 }

@@ -22,7 +22,7 @@ class FailureDetector {
   void note_pair_view();
   // The last pair has worked until a readmission, so the timeout is long enough.
   void note_full_view_start() { pair_count_ = 0; }
-  void note_commit();
+  void note_commit(std::uint64_t batch_number);
   [[nodiscard]] bool has_recent_commit() const;
   void set_memnode_round_trip(Duration round_trip) { memnode_round_trip_ = round_trip; }
   void set_store_full(bool is_full) { is_store_full_ = is_full; }
@@ -52,6 +52,14 @@ class FailureDetector {
   // The peer answers pings and is not recovering.
   [[nodiscard]] bool is_intact(ReplicaId peer) const {
     return !is_silent(peer) && !get_peer_state(peer).is_recovering;
+  }
+  // The peer lacks commits of so long ago that a view change with it would wait for its catch-up.
+  [[nodiscard]] bool is_far_behind(ReplicaId peer) const {
+    return get_peer_state(peer).committed.batch_number < commit_samples_[0];
+  }
+  // A pair with the peer could start at once.
+  [[nodiscard]] bool can_take_over(ReplicaId peer) const {
+    return is_intact(peer) && !is_far_behind(peer);
   }
   // The non-member `peer` reports that it keeps up, and its clock agrees with this replica's.
   [[nodiscard]] bool is_keeping_up(ReplicaId peer) const {
@@ -112,6 +120,9 @@ class FailureDetector {
   MonotonicTime busy_start_time_;
   MonotonicTime busy_end_time_;
   MonotonicTime commit_time_;
+  // The committed batch number at the last two samples, oldest first, and the time of the last.
+  std::array<std::uint64_t, 2> commit_samples_{};
+  MonotonicTime commit_sample_time_;
   MonotonicTime first_pong_time_;
   // Until the first pong, that of a slow network.
   Duration round_trip_ = std::chrono::milliseconds(4);

@@ -28,7 +28,8 @@ struct CoreState {
   // Those of Context.
   bool is_overloaded = false;
   bool is_blocked = false;
-  // Those of BasicContext, each to within an eighth.
+  // FailureDetector::get_round_trip() and the timeouts of BasicContext, each to within an eighth.
+  std::int64_t round_trip_ns = 0;
   std::int64_t timeout_ns = 0;
   std::int64_t failure_timeout_ns = 0;
   std::int64_t delay_threshold_ns = 0;

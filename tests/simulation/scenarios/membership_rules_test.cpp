@@ -50,6 +50,19 @@ class MembershipRules : public Scenario {
     get_replica(kThird).resume_process();
   }
 
+  // The third replica answers pings and receives the clients' orders, but gets no batch.
+  void start_pair_with_third_far_behind() {
+    start_load();
+    exclude_third_replica();
+    get_network().set_filter([](const Envelope& envelope) {
+      return !envelope.source.is_replica() || envelope.destination != make_address(kThird) ||
+             (envelope.bytes[0] != kMessageType<PeerMessage, Propose> &&
+              envelope.bytes[0] != kMessageType<PeerMessage, FetchResponse>);
+    });
+    get_replica(kThird).resume_process();
+    cluster_->run_for(200ms);
+  }
+
   void delay_third_replica() {
     for (const ReplicaId peer : {kLeader, kFollower}) {
       get_network().set_extra_delay(make_address(kThird), make_address(peer), 5ms);
@@ -105,6 +118,41 @@ TEST_P(MembershipRules, ReplicaWithAWrongClockReplacesNoSlowMember) {
   cluster_->run_for(250ms);
   slow_down_follower();
   EXPECT_TRUE(keeps_view(200ms));
+}
+
+TEST_P(MembershipRules, ReplicaThatIsFarBehindReplacesNoSlowMember) {
+  start_cluster();
+  start_pair_with_third_far_behind();
+  slow_down_follower();
+  EXPECT_TRUE(keeps_view(200ms));
+}
+
+TEST_P(MembershipRules, ReplicaThatIsFarBehindReplacesNoBrieflyPausedMember) {
+  start_cluster();
+  start_pair_with_third_far_behind();
+  const View view = get_status(kLeader).view;
+  pause_replica(kFollower, 2 * get_status(kLeader).timeout);
+  cluster_->run_for(20ms);
+  EXPECT_EQ(get_status(kLeader).view, view);
+}
+
+TEST_P(MembershipRules, PairIsRenewedWhileTheThirdReplicaIsFarBehind) {
+  start_cluster();
+  start_pair_with_third_far_behind();
+  // A malformed message ends the view at once.
+  get_network().deliver_message({make_address(kFollower), make_address(kLeader), ByteVector(1)});
+  EXPECT_FALSE(keeps_view(20ms));
+  EXPECT_FALSE(is_member(get_status(kLeader).view, kThird));
+}
+
+TEST_P(MembershipRules, ReplicaThatIsFarBehindReplacesADeadMember) {
+  start_cluster();
+  start_pair_with_third_far_behind();
+  get_replica(kFollower).kill_process();
+  wait_until("a pair has the third replica",
+             [&] { return is_member(get_status(kLeader).view, kThird); });
+  get_network().heal_links();
+  commit_orders(5);
 }
 
 // It can join only a full view, so leaving would renew the same pair.
