@@ -45,12 +45,22 @@ struct IgnoringListener final : engine::StateListener {
   void handle_command(engine::OutputCommand /*command*/) override {}
 };
 
-// The empty exchange, after a tick at `index`.
-void store_snapshot(const config::ClusterConfig& config, ReplicaId id, LogIndex index) {
+// The empty exchange, after a tick at `index`. Firm 0, each of its session numbers and the public
+// stream have had `message_count` messages.
+void store_snapshot(const config::ClusterConfig& config, ReplicaId id, LogIndex index,
+                    std::uint64_t message_count) {
   exchange::Exchange machine;
   IgnoringListener listener;
   engine::ReplicatedState state(machine, listener, {});
   state.apply_entry({.index = get_value(index), .kind = EntryKind::kTick}, {});
+  if (message_count != 0) {
+    auto& counts = const_cast<engine::MessageCounts&>(state.get_message_counts());
+    counts[0] = message_count;
+    for (std::uint32_t number = 0; number < kSessionsPerFirm; ++number) {
+      counts[make_session_output_id(0, number)] = message_count;
+    }
+    counts[make_public_output_id(machine.list_public_streams().front())] = message_count;
+  }
   ByteVector snapshot;
   state.save_snapshot(snapshot);
   engine::EngineStore store(config::get_engine_directory(config, id), config,
@@ -67,6 +77,7 @@ class SkipLogCommand final : public cli::Command {
     parser.add_option("--batches", batch_count_, "Batches to skip").set_required();
     parser.add_option("--entries", entry_count_, "Entries to skip").set_required();
     parser.add_flag("--engines", has_engines_, "Also store a snapshot for each matching_engine");
+    parser.add_option("--messages", message_count_, "Messages of firm 0 and of the feed to skip");
   }
 
   cli::ExitCode run() override {
@@ -75,7 +86,7 @@ class SkipLogCommand final : public cli::Command {
         config, {.position = {batch_count_}, .next_index = LogIndex{entry_count_ + 1}});
     for (const ReplicaId id : kReplicaIds) {
       storage::install_checkpoint(config::make_storage_options(config, id), table);
-      if (has_engines_) store_snapshot(config, id, LogIndex{entry_count_});
+      if (has_engines_) store_snapshot(config, id, LogIndex{entry_count_}, message_count_);
     }
     return cli::ExitCode::kSuccess;
   }
@@ -84,6 +95,7 @@ class SkipLogCommand final : public cli::Command {
   std::filesystem::path directory_;
   std::uint64_t batch_count_ = 0;
   std::uint64_t entry_count_ = 0;
+  std::uint64_t message_count_ = 0;
   bool has_engines_ = false;
 };
 

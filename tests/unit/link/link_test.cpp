@@ -195,6 +195,48 @@ TEST_P(LinkTest, IdleLinkOutlastsTheSilenceLimit) {
   expect_delivery(*acceptor, *dialer, make_record(1, 8));
 }
 
+struct LongLivedLinkTest : LinkFixture {
+  // The receiver takes the sender's jump for an overrun, and then reads each record.
+  void skip_to_position(Link& sender, Link& receiver, ring::Position position) {
+    ring::Geometry geometry = sender.get_send_geometry();
+    geometry.start_incarnation = position;
+    sender.get_ring_writer() = ring::RingWriter(sender.get_send_ring_memory(), geometry);
+    for (std::uint64_t sequence = 0; sequence < 2 * geometry.slot_count; ++sequence) {
+      sender.send(make_record(sequence, 8));
+    }
+    sender.flush();
+    while (get_sequence(receive_record(receiver)) != 2 * geometry.slot_count - 1) {
+    }
+  }
+
+  void expect_delivery_across_32_bits(bool uses_datagrams) {
+    constexpr ring::Position kLimit = ring::Position{1} << 32;
+    network.use_datagrams = uses_datagrams;
+    const auto [dialer, acceptor] = connect_link_pair();
+    for (const auto& [sender, receiver] :
+         {std::pair(dialer.get(), acceptor.get()), std::pair(acceptor.get(), dialer.get())}) {
+      wait_until([&, link = sender] {
+        poller.poll_network();
+        return link->uses_datagrams() == uses_datagrams;
+      });
+      const std::uint64_t slot_count = sender->get_send_geometry().slot_count;
+      skip_to_position(*sender, *receiver, kLimit - 3 * slot_count);
+      for (std::uint64_t sequence = 0;
+           sender->get_ring_writer().get_position() < kLimit + slot_count; ++sequence) {
+        ASSERT_NO_FATAL_FAILURE(
+            expect_delivery(*sender, *receiver, make_record(sequence, 8 + sequence * 97 % 4000)));
+      }
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Transports, LongLivedLinkTest, testing::Values(TestTransport::kNetwork));
+
+TEST_P(LongLivedLinkTest, PositionsPass32BitsOverDatagrams) {
+  expect_delivery_across_32_bits(true);
+}
+
+TEST_P(LongLivedLinkTest, PositionsPass32BitsOverTls) { expect_delivery_across_32_bits(false); }
+
 struct TcpLinkTest : LinkFixture {
   TcpLinkTest() { network.use_datagrams = false; }
 };

@@ -76,6 +76,21 @@ TEST_F(PacketCodecTest, BothEndsChangeKeysAtAnEpoch) {
   }
 }
 
+// A number that lost its high bits would repeat a nonce, or count as a replay.
+TEST_F(PacketCodecTest, NumbersPass32Bits) {
+  constexpr std::uint64_t kLimit = std::uint64_t{1} << 32;
+  const ByteVector first_packet = encode_packet();
+  sender = PacketCodec(kSecret, kLimit - 2);
+  const std::array packets{encode_packet(), encode_packet(), encode_packet()};
+  const auto get_ciphertext = [](ByteSpan packet) {
+    return packet.last(64 + AesGcm::kTagBytes).first(64);
+  };
+  EXPECT_FALSE(std::ranges::equal(get_ciphertext(packets[2]), get_ciphertext(first_packet)));
+  for (const int index : {2, 0, 1}) EXPECT_TRUE(is_accepted(receiver, packets[index])) << index;
+  for (const ByteVector& packet : packets) EXPECT_FALSE(is_accepted(receiver, packet));
+  EXPECT_FALSE(is_accepted(receiver, first_packet));
+}
+
 void expect_interoperation(AesGcm& sealer, AesGcm& opener) {
   const AesGcm::Key key{std::byte{7}};
   const AesGcm::Nonce nonce{std::byte{9}};
