@@ -60,6 +60,13 @@ void export_local_replicas(const config::ClusterConfig& config,
                            const std::filesystem::path& directory) {
   config::ClusterConfig copy = config;
   copy.directory = std::filesystem::absolute(directory);
+  if (exists(config::get_config_path(directory)) &&
+      config::load_cluster_config(directory).cluster_id != config.cluster_id) {
+    throw InputError(fmt::format(
+        "{} has the files of another cluster or partition. To repeat a market's export for "
+        "partition K, give its subdirectory partition-K",
+        directory.string()));
+  }
   // An absolute path would make recovery lock the nodes of the host that it runs on.
   copy.settings.socket_directory = config::Settings().socket_directory;
   // Otherwise nothing may show that an excerpt of partition 0 is of a market.

@@ -7,6 +7,7 @@
 
 #include "admin/key_change.h"
 #include "admin/local_nodes.h"
+#include "base/errors.h"
 #include "base/node_file.h"
 #include "base/whole_file.h"
 #include "config/key_owner.h"
@@ -15,7 +16,9 @@
 #include "memnode/genesis.h"
 #include "memnode/state_store.h"
 #include "storage/archive/archive_manifest.h"
+#include "storage/format/replica_lock.h"
 #include "storage/maintenance/archive_process.h"
+#include "storage/maintenance/archive_writer_location.h"
 #include "storage/maintenance/retention_limit.h"
 #include "storage/offline/inspection.h"
 
@@ -43,6 +46,17 @@ bool is_former_key(const config::ClusterConfig& config, const link::PeerIdentity
   return exists(config::get_key_path(config, identity)) &&
          std::ranges::count(read_former_keys(config, identity), key,
                             &crypto::SecretKey::get_public_key) > 0;
+}
+
+// Empty without an archive_command.
+std::vector<storage::Options> list_archiving_replicas(const config::ClusterConfig& config) {
+  std::vector<storage::Options> replicas;
+  if (config.settings.archive_command.empty() || !has_local_node(config)) return replicas;
+  for (const link::PeerIdentity& node : list_local_nodes(config)) {
+    if (node.role != link::Role::kReplica) continue;
+    replicas.push_back(config::make_storage_options(config, protocol::kReplicaIds.at(node.id)));
+  }
+  return replicas;
 }
 
 void list_recovery(const storage::Options& options) {
@@ -98,16 +112,35 @@ void apply_logged_public_keys(const protocol::Registry& registry, config::Cluste
   }
 }
 
+void refuse_copy_with_shared_archive(const config::ClusterConfig& config) {
+  for (const storage::Options& options : list_archiving_replicas(config)) {
+    const auto location = storage::find_other_archive_writer_location(options);
+    if (!location) continue;
+    throw InputError(fmt::format(
+        "nothing was changed: {} was copied or moved from {}, and has the same archive_command, so "
+        "a recovery would mark entries as void in that replica's archive. For a rehearsal, remove "
+        "or change archive_command in {}. If this directory replaces the original, add --relocated",
+        options.data_directory.string(), *location,
+        config::get_config_path(config.directory).string()));
+  }
+}
+
+void accept_relocated_replicas(const config::ClusterConfig& config) {
+  for (const storage::Options& options : list_archiving_replicas(config)) {
+    if (!storage::find_other_archive_writer_location(options)) continue;
+    const File lock = storage::acquire_replica_lock(options);
+    storage::clear_archive_writer_location(options);
+  }
+}
+
 void list_recovery_in_archives(const config::ClusterConfig& config) {
-  if (config.settings.archive_command.empty() || !has_local_node(config)) return;
-  for (const link::PeerIdentity& node : list_local_nodes(config)) try {
-      if (node.role != link::Role::kReplica) continue;
-      list_recovery(config::make_storage_options(config, protocol::kReplicaIds.at(node.id)));
+  for (const storage::Options& options : list_archiving_replicas(config)) try {
+      list_recovery(options);
     } catch (const std::runtime_error& error) {
       spdlog::warn(
-          "the archive of {} lacks this recovery until that replica starts, so read it only with "
-          "the new cluster.toml: {}",
-          link::format_identity(node), error.what());
+          "the archive of replica-{} lacks this recovery until that replica starts, so read it "
+          "only with the new cluster.toml: {}",
+          get_value(options.owner.replica), error.what());
     }
 }
 

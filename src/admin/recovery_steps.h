@@ -30,6 +30,11 @@ void reset_void_retention_limit(const config::ClusterConfig& config, protocol::R
                                                       protocol::ReplicaId replica);
 // Gives `config` each client's key that `registry` has.
 void apply_logged_public_keys(const protocol::Registry& registry, config::ClusterConfig& config);
+// Throws InputError if this host's replicas are copies whose archive_command writes to the archives
+// of the originals, in which the recovery would mark valid entries as void.
+void refuse_copy_with_shared_archive(const config::ClusterConfig& config);
+// Makes this host's stopped replicas the writers of their archives.
+void accept_relocated_replicas(const config::ClusterConfig& config);
 // Tells the archive of each stopped replica of this host which entries the generation of `config`
 // has made void. A failure is only logged, because the replica repeats this at its start.
 void list_recovery_in_archives(const config::ClusterConfig& config);

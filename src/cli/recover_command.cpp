@@ -4,6 +4,7 @@
 #include "admin/cluster_recovery.h"
 #include "admin/local_nodes.h"
 #include "admin/recovery_exchange.h"
+#include "admin/recovery_steps.h"
 #include "cli/market_command.h"
 #include "cli/market_report.h"
 #include "config/config_file.h"
@@ -39,6 +40,10 @@ class RecoverCommand final : public MarketCommand {
         .exclude_option(source)
         .exclude_option(truncate)
         .exclude_option(export_option);
+    parser
+        .add_flag("--relocated", is_relocated_,
+                  "DIR was moved or restored to another host or path, and replaces the original")
+        .exclude_option(export_option);
     parser.set_footer(
         "For a cluster that refuses orders because two replicas are recovering, no replica has the "
         "latest batches, or two memory nodes are blank. Stop all six nodes first. Without "
@@ -58,6 +63,10 @@ class RecoverCommand final : public MarketCommand {
 
   ExitCode run_partition() override {
     const config::ClusterConfig config = config::load_cluster_config(directory_);
+    if (is_confirmed_ || import_directory_) {
+      (is_relocated_ ? admin::accept_relocated_replicas
+                     : admin::refuse_copy_with_shared_archive)(config);
+    }
     if (import_directory_) {
       admin::import_recovery(config, get_partition_path(*import_directory_));
       return ExitCode::kSuccess;
@@ -107,6 +116,7 @@ class RecoverCommand final : public MarketCommand {
   std::optional<std::filesystem::path> export_directory_;
   std::optional<std::filesystem::path> import_directory_;
   bool is_confirmed_ = false;
+  bool is_relocated_ = false;
   bool truncates_at_damage_ = false;
   std::optional<std::uint32_t> source_;
 };

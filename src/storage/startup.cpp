@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "storage/checkpoints/installation.h"
 #include "storage/format/ownership.h"
+#include "storage/maintenance/archive_writer_location.h"
 #include "storage/offline/generation.h"
 #include "storage/segments/log_start.h"
 
@@ -70,6 +71,7 @@ void prepare_replica_files(const Options& options, Inspection& inspection) {
     inspection.shutdown_record.reset();
   }
   record_directory_owner(options.data_directory, make_directory_owner(options.owner));
+  record_archive_writer_location(options);
   if (!inspection.buffer) create_buffer(options, inspection);
   detach_suffix(options, inspection);
   inspection.buffered_suffix = ByteVector();

@@ -81,6 +81,55 @@ def test_an_archive_knows_a_recovery_before_its_replica_starts(cluster: Cluster,
     assert {entry["firm"] for entry in parse_entries(result.stdout)} == {0}
 
 
+@pytest.mark.parametrize("uses_excerpts", [False, True])
+def test_a_recovery_of_a_copy_voids_nothing_in_the_originals_archive(
+        cluster: Cluster, tmp_path: Path, uses_excerpts: bool) -> None:
+    archive, copy, excerpts = tmp_path / "archive", tmp_path / "copy", tmp_path / "recovery"
+    start_archiving_cluster(cluster, archive)
+    cluster.commit_orders(5)
+    cluster.stop_nodes(*reversed(NODES))
+    shutil.copytree(cluster.directory, copy, ignore=shutil.ignore_patterns("run"))
+    cluster.start_nodes(*NODES)
+    cluster.commit_orders(5, firm=1)
+    cluster.read_output("close-day")
+    cluster.stop_nodes(*reversed(NODES))
+    arguments: tuple[object, ...] = ("--confirm",)
+    if uses_excerpts:
+        assert cluster.run_command("recover", "--export", excerpts, directory=copy).returncode == 0
+        assert cluster.run_command("recover", "--confirm", directory=excerpts).returncode == 0
+        arguments = ("--import", excerpts)
+    result = cluster.run_command("recover", *arguments, directory=copy)
+    entries = parse_entries(cluster.read_output("tail", "--archive", archive / "replica-0",
+                                                "--json"))
+    assert {entry["firm"] for entry in entries if entry["type"] == "order"} == {0, 1}
+    assert_failure(result, 2, "was copied or moved")
+
+    # A rehearsal, with an archive of its own.
+    rehearsal = Path(shutil.copytree(copy, tmp_path / "rehearsal"))
+    config_path = rehearsal / "cluster.toml"
+    config_path.write_text(config_path.read_text().replace(str(archive), str(tmp_path / "other")))
+    assert cluster.run_command("recover", *arguments, directory=rehearsal).returncode == 0
+    assert not list(archive.glob("*/part-2-*"))
+
+    assert cluster.run_command("recover", *arguments, "--relocated", directory=copy).returncode == 0
+    assert len(list(archive.glob("*/part-2-*"))) == len(REPLICAS)
+
+
+def test_an_export_does_not_overwrite_that_of_another_partition(cluster: Cluster,
+                                                                tmp_path: Path) -> None:
+    cluster.initialize("--partitions", 2)
+    excerpts = tmp_path / "recovery"
+    cluster.read_output("recover", "--partition", 0, "--export", excerpts)
+    # As if this host had other nodes in partition 1 than in partition 0.
+    for node in NODES:
+        shutil.rmtree(excerpts / node)
+    config_text = (excerpts / "cluster.toml").read_text()
+    result = cluster.run_command("recover", "--partition", 1, "--export", excerpts)
+    assert (excerpts / "cluster.toml").read_text() == config_text
+    assert_failure(result, 2, "another cluster or partition")
+    cluster.read_output("recover", "--partition", 1, "--export", excerpts / "partition-1")
+
+
 def test_an_export_has_the_orders_in_the_buffer_of_a_killed_replica(cluster: Cluster,
                                                                     tmp_path: Path) -> None:
     cluster.start()

@@ -26,6 +26,8 @@ enum class ManifestSection : std::uint32_t {
   kSegmentLinks = 6,
   // See ArchiveGaps.
   kArchiveGaps = 7,
+  // See archive_writer_location.h.
+  kArchiveWriterLocation = 8,
   // See engine::Manifest.
   kEngineFiles = 16,
 };
