@@ -53,11 +53,11 @@ std::vector<std::uint32_t> list_replicas(const storage::Verification& verificati
   return ids;
 }
 
-std::string format_verdict(const storage::Verification& verification) {
+std::string format_verdict(const storage::Verification& verification, bool is_verified) {
   const std::vector<std::uint32_t> seen = list_replicas(verification, true);
   const std::vector<std::uint32_t> unseen = list_replicas(verification, false);
   std::string verdict = "verification failed";
-  if (verification.has_passed()) {
+  if (is_verified) {
     verdict = unseen.empty()
                   ? "verified: every chain is valid"
                   : fmt::format("verified only replica-{}", fmt::join(seen, " and replica-"));
@@ -68,7 +68,7 @@ std::string format_verdict(const storage::Verification& verification) {
   return fmt::format("{}; not seen: replica-{}", verdict, fmt::join(unseen, ", replica-"));
 }
 
-void print_text(const storage::Verification& verification) {
+void print_text(const storage::Verification& verification, bool is_verified) {
   for (const ReplicaId id : protocol::kReplicaIds) print_replica(id, verification.replicas[id]);
   for (const auto& [replicas, batch_number] : verification.divergences) {
     fmt::print("replica-{} and replica-{} DIVERGE at batch {}\n", get_value(replicas[0]),
@@ -78,7 +78,12 @@ void print_text(const storage::Verification& verification) {
     fmt::print("replica-{} and replica-{} were not compared: they retain no common batch\n",
                get_value(first), get_value(second));
   }
-  fmt::print("{}\n", format_verdict(verification));
+  if (verification.has_unknown_end) {
+    fmt::print(
+        "it is unknown whether later entries are missing: no replica has a record of the log's "
+        "end, as after a power loss or in a backup. --partial accepts that\n");
+  }
+  fmt::print("{}\n", format_verdict(verification, is_verified));
 }
 
 Json make_replica_json(ReplicaId id, const storage::ReplicaVerification& replica) {
@@ -98,12 +103,10 @@ Json make_replica_json(ReplicaId id, const storage::ReplicaVerification& replica
           {"damage", damage}};
 }
 
-void print_json(const storage::Verification& verification) {
-  Json json{{"verified", verification.has_passed()},
-            {"replicas", Json::array()},
-            {"unseen_replicas", list_replicas(verification, false)},
-            {"divergences", Json::array()},
-            {"uncompared_pairs", Json::array()}};
+void print_json(const storage::Verification& verification, bool is_verified) {
+  Json json{{"verified", is_verified},      {"has_unknown_end", verification.has_unknown_end},
+            {"replicas", Json::array()},    {"unseen_replicas", list_replicas(verification, false)},
+            {"divergences", Json::array()}, {"uncompared_pairs", Json::array()}};
   for (const ReplicaId id : protocol::kReplicaIds) {
     json["replicas"].push_back(make_replica_json(id, verification.replicas[id]));
   }
@@ -129,7 +132,8 @@ class VerifyCommand final : public MarketCommand {
                     "Without a cluster directory, give PATH as DIR")
         .set_value_name("PATH");
     parser.add_flag("--partial", allows_partial_days_,
-                    "Accept an archive that starts or ends within a trading day");
+                    "Accept an archive that starts or ends within a trading day, or replicas "
+                    "without a record of the log's end");
     parser.add_flag("--json", prints_json_, "Print one JSON object");
     parser.set_footer(
         "Reads the data directories under DIR; the cluster may be running. Exits with 1 if a file "
@@ -179,12 +183,17 @@ class VerifyCommand final : public MarketCommand {
     const auto replicas = config::make_storage_options(config);
     storage::Verification verification =
         storage::call_with_firm_capacity(replicas, [&](const auto& options) {
-          return storage::verify_replicas(options, thread_count_, &authenticator);
+          storage::Verification result =
+              storage::verify_replicas(options, thread_count_, &authenticator);
+          storage::check_log_end(options, result);
+          return result;
         });
     storage::check_checkpoints_exist(replicas, config.settings.checkpoint_interval_bytes,
                                      verification);
-    (prints_json_ ? print_json : print_text)(verification);
-    return verification.has_passed() ? ExitCode::kSuccess : ExitCode::kFailure;
+    const bool is_verified =
+        verification.has_passed() && (allows_partial_days_ || !verification.has_unknown_end);
+    (prints_json_ ? print_json : print_text)(verification, is_verified);
+    return is_verified ? ExitCode::kSuccess : ExitCode::kFailure;
   }
 
  private:

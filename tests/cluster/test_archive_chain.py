@@ -522,21 +522,36 @@ def test_verify_fails_for_a_cut_log_without_checkpoints(cluster: Cluster) -> Non
     assert_failure(cluster.run_command("verify"), 1, "no replica has one")
 
 
-@pytest.mark.xfail(reason="such a log looks like a new one", raises=pytest.fail.Exception,
-                   strict=True)
+def cut_logs_to_first_block(cluster: Cluster) -> None:
+    for node in REPLICAS:
+        first_path, *later_paths = list_segments(cluster, node)
+        os.truncate(first_path, 4096)
+        for path in later_paths:
+            path.unlink()
+        shutil.rmtree(cluster.get_data_directory(node) / "checkpoints")
+
+
 def test_verify_fails_for_a_log_that_is_cut_before_its_first_checkpoint(cluster: Cluster) -> None:
     cluster.start(**SMALL_SEGMENTS)
     commit_mixed_orders(cluster)
     cluster.stop_nodes(*reversed(NODES))
-    for replica_id in range(3):
-        directory = cluster.get_data_directory(f"replica-{replica_id}")
-        first_path, *later_paths = list_segments(cluster, f"replica-{replica_id}")
-        os.truncate(first_path, 4096)
-        for path in (*later_paths, directory / "shutdown"):
-            path.unlink()
-        shutil.rmtree(directory / "checkpoints")
-    if cluster.run_command("verify").returncode == 0:
-        pytest.fail("verify passes a log that has lost all its entries")
+    cut_logs_to_first_block(cluster)
+    for node in REPLICAS:
+        (cluster.get_data_directory(node) / "shutdown").unlink()
+    text = "unknown whether later entries are missing"
+    assert_failure(cluster.run_command("verify"), 1, text)
+    assert_failure(cluster.run_command("verify", "--partial"), 0, text)
+
+
+def test_verify_fails_for_a_cut_log_of_killed_replicas(cluster: Cluster) -> None:
+    cluster.start(**SMALL_SEGMENTS)
+    # More than the buffers hold.
+    cluster.commit_orders(1500, payload_size=4000)
+    cluster.wait_until_healthy()
+    cluster.kill_nodes(*NODES)
+    cluster.read_output("verify")
+    cut_logs_to_first_block(cluster)
+    assert_failure(cluster.run_command("verify"), 1, "unknown whether later entries are missing")
 
 
 def test_verify_fails_for_an_archive_that_is_cut_between_blocks(cluster: Cluster,

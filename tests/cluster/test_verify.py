@@ -15,7 +15,7 @@ pytestmark = pytest.mark.parametrize("transport", ["shm"])
 
 
 def get_signed_indexes(cluster: Cluster) -> list[int]:
-    report = json.loads(cluster.read_output("verify", "--json"))
+    report = json.loads(cluster.read_output("verify", "--json", "--partial"))
     return [replica["signed_index"] for replica in report["replicas"]]
 
 
@@ -29,7 +29,8 @@ def write_history(cluster: Cluster) -> None:
 
 
 def check_failure(cluster: Cluster, message: str) -> None:
-    result = cluster.run_command("verify")
+    """With --partial, the missing shutdown records of `other_directory` cause no failure."""
+    result = cluster.run_command("verify", "--partial")
     assert result.returncode == 1 and message in result.stdout, result
 
 

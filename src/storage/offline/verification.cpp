@@ -10,9 +10,11 @@
 #include "base/parallel.h"
 #include "base/whole_file.h"
 #include "storage/checkpoints/checkpoint_files.h"
+#include "storage/format/envelope.h"
 #include "storage/format/manifest.h"
 #include "storage/format/state_files.h"
 #include "storage/offline/checkpoint_verification.h"
+#include "storage/offline/inspection.h"
 #include "storage/offline/tip_reader.h"
 #include "storage/segments/log_start.h"
 #include "storage/segments/segment_chain.h"
@@ -215,6 +217,27 @@ void check_signed_checkpoints(const PerReplica<Options>& replicas,
   }
 }
 
+bool is_running(const Options& options) {
+  const auto lock = File::open_existing(options.lock_path, O_RDONLY);
+  return lock && !lock->try_lock();
+}
+
+// join_segments() has compared the log with a shutdown record.
+bool is_running_or_shut_down(const Options& options) {
+  const auto state = read_disk_state(options.data_directory);
+  return state && !state->is_recovering &&
+         (is_running(options) || exists(get_shutdown_record_path(options.data_directory)));
+}
+
+// It locks the buffer, which delays a start of the replica.
+bool has_continuing_buffer(const Options& options) {
+  const auto state = read_checksummed_file(get_disk_state_path(options.data_directory));
+  if (!state || !exists(options.buffer_path) || is_running(options)) return false;
+  // The buffer of an earlier release can be inspected only after its conversion.
+  return get_envelope_version(*state) < kFormatVersion ||
+         inspect_replica(options, SegmentCatalog(options.data_directory)).damage.empty();
+}
+
 }  // namespace
 
 bool Verification::has_passed() const {
@@ -272,6 +295,15 @@ void check_checkpoints_exist(const PerReplica<Options>& replicas,
         {get_checkpoint_directory(replicas[id].data_directory), 0,
          "the log has passed a checkpoint, but no replica has one; the log may have been cut"});
   }
+}
+
+void check_log_end(const PerReplica<Options>& replicas, Verification& verification) {
+  verification.has_unknown_end =
+      verification.has_passed() &&
+      std::ranges::all_of(verification.replicas.values, std::ranges::empty,
+                          &ReplicaVerification::skip_reason) &&
+      std::ranges::none_of(replicas.values, is_running_or_shut_down) &&
+      std::ranges::none_of(replicas.values, has_continuing_buffer);
 }
 
 }  // namespace slotlog::storage

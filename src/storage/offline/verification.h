@@ -41,6 +41,9 @@ struct Verification {
   // Replicas that could not be compared, because one has trimmed the whole log of the other.
   std::vector<std::array<protocol::ReplicaId, 2>> disjoint_pairs;
 
+  // See check_log_end().
+  bool has_unknown_end = false;
+
   // At least one replica was examined, and nothing is damaged or divergent.
   [[nodiscard]] bool has_passed() const;
 };
@@ -56,5 +59,9 @@ Verification verify_replicas(const protocol::PerReplica<Options>& replicas,
 // Nothing else would then show that the logs were cut.
 void check_checkpoints_exist(const protocol::PerReplica<Options>& replicas,
                              std::uint64_t checkpoint_interval_bytes, Verification& verification);
+
+// Sets `has_unknown_end` if all three replicas have passed, and none shows where the log ends: each
+// is recovering, or is stopped with neither a shutdown record nor a buffer that continues its log.
+void check_log_end(const protocol::PerReplica<Options>& replicas, Verification& verification);
 
 }  // namespace slotlog::storage
