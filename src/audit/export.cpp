@@ -39,6 +39,7 @@ std::uint64_t find_last_excluded_index(LogHistory& history, std::uint64_t since_
 // trimmed at any time.
 ExtractClaim find_range(LogHistory& history, const ExportOptions& options) {
   if (history.get_last_index() == 0) throw std::runtime_error("the log is empty");
+  const std::uint32_t partition_count = options.count_partitions();
   const std::uint64_t until_ns = options.until_ns.value_or(UINT64_MAX);
   std::uint64_t last_index = history.get_last_index();
   if (until_ns != UINT64_MAX) last_index = std::min(history.find_index(until_ns + 1), last_index);
@@ -57,7 +58,7 @@ ExtractClaim find_range(LogHistory& history, const ExportOptions& options) {
     last_timestamp_ns = after_timestamp_ns;
   }
   return {{FirmId{options.firm}, since_ns, std::min(until_ns, last_timestamp_ns),
-           LogIndex{after_index}, LogIndex{last_index}},
+           LogIndex{after_index}, LogIndex{last_index}, partition_count},
           after_timestamp_ns,
           last_timestamp_ns};
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "audit/extract_file.h"
 #include "base/time.h"
 
@@ -14,6 +16,8 @@ struct ExportOptions {
   std::uint32_t subscriber_id = 0;
   Duration timeout = std::chrono::seconds(10);
   bool omits_output = false;
+  // Gives protocol::ExtractQuery::partition_count, once the log is open.
+  std::function<std::uint32_t()> count_partitions = [] { return 1U; };
 };
 
 // Both write the extract and return its proof. Its range ends no later than the log's last entry.

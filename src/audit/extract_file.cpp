@@ -19,8 +19,11 @@ namespace {
 using namespace protocol;
 using Json = nlohmann::ordered_json;
 
-// An extract with output has the next one, which earlier releases refuse.
+// An extract has the lowest version that can express it, so that earlier releases read it if they
+// can, and otherwise refuse it.
 constexpr std::uint64_t kExtractVersion = 1;
+constexpr std::uint64_t kVersionWithOutput = 2;
+constexpr std::uint64_t kVersionWithPartitionCount = 3;
 constexpr std::size_t kFlushSize = 1 << 20;
 constexpr std::size_t kMaxLineLength = 4 * kMaxPayloadSize;
 
@@ -50,7 +53,7 @@ Json format_signatures(const Signatures& signatures, const char* role) {
 std::string format_proof(const ExtractProof& proof) {
   const ExtractClaim& claim = proof.claim;
   Json json{{"type", "proof"},
-            {"version", kExtractVersion + (proof.output ? 1 : 0)},
+            {"version", proof.output ? kVersionWithOutput : kExtractVersion},
             {"cluster_id", encode_hex(proof.cluster.name)},
             {"cluster_generation", proof.cluster.generation},
             {"firm", get_value(claim.query.firm)},
@@ -63,6 +66,10 @@ std::string format_proof(const ExtractProof& proof) {
             {"order_count", claim.order_count},
             {"digest", encode_hex(claim.digest)},
             {"signatures", format_signatures(proof.signatures, "replica")}};
+  if (claim.query.partition_count != 1) {
+    json["version"] = kVersionWithPartitionCount;
+    json["partition_count"] = claim.query.partition_count;
+  }
   if (const std::optional<OutputProof>& output = proof.output) {
     json["output"] = {{"output_generation", output->claim.output_generation},
                       {"first_sequence", output->claim.first_sequence},
@@ -110,10 +117,10 @@ Signatures parse_signatures(const Json& json, const char* role) {
 
 ExtractProof parse_proof(const Json& json) {
   if (const std::uint64_t version = parse_number(json, "version");
-      version != kExtractVersion && version != kExtractVersion + 1) {
+      version < kExtractVersion || version > kVersionWithPartitionCount) {
     throw std::runtime_error(
-        fmt::format("the extract has version {}, and this release reads {} and {}", version,
-                    kExtractVersion, kExtractVersion + 1));
+        fmt::format("the extract has version {}, and this release reads {} to {}", version,
+                    kExtractVersion, kVersionWithPartitionCount));
   }
   ExtractProof proof{
       {parse_bytes<ClusterName>(json.at("cluster_id")), parse_number(json, "cluster_generation")},
@@ -125,6 +132,10 @@ ExtractProof parse_proof(const Json& json) {
        parse_number(json, "order_count"),
        parse_bytes<Digest>(json.at("digest"))}};
   proof.signatures = parse_signatures(json, "replica");
+  if (json.contains("partition_count")) {
+    proof.claim.query.partition_count =
+        static_cast<std::uint32_t>(parse_number(json, "partition_count"));
+  }
   if (const auto output = json.find("output"); output != json.end()) {
     proof.output = {
         {make_output_query(proof.claim),

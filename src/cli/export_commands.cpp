@@ -118,19 +118,22 @@ class ExportCommand final : public MarketCommand {
     if (exists(options_.output_path) && !is_regular_file(symlink_status(options_.output_path))) {
       throw InputError(options_.output_path.string() + " is not a regular file");
     }
+    options_.count_partitions = [&] { return count_logged_partitions(config); };
     const audit::ExtractProof proof =
         archive_path_
             ? audit::export_from_archive(config, options_, get_partition_path(*archive_path_))
             : audit::export_from_replicas(config, options_);
     report_limits(proof);
-    return report_result(config, format_summary(proof), count_logged_partitions(config));
+    return report_result(config, format_summary(proof), proof.claim.query.partition_count);
   }
 
  private:
   [[nodiscard]] std::uint32_t count_logged_partitions(const config::ClusterConfig& config) const {
-    if (!covers_whole_market() || config.settings.partition != 0) return 0;
-    return archive_path_ ? read_partition_count(config, get_partition_path(*archive_path_))
-                         : query_partition_count(config, options_.subscriber_id, options_.timeout);
+    if (!archive_path_)
+      return query_partition_count(config, options_.subscriber_id, options_.timeout);
+    // It takes a scan of the archive, and every market's extract has a file of partition 0.
+    if (config.settings.partition != 0) return 1;
+    return std::max(1U, read_partition_count(config, get_partition_path(*archive_path_)));
   }
 
   void report_limits(const audit::ExtractProof& proof) const {
@@ -176,11 +179,12 @@ class VerifyExportCommand final : public MarketCommand {
     if (!exists(path_) || is_directory(path_)) throw InputError(path_.string() + ": no such file");
     const audit::ExtractProof proof = audit::read_extract_file(path_);
     audit::check_extract_proof(config, proof);
-    return report_result(config, format_summary(proof), file_count);
+    return report_result(config, format_summary(proof),
+                         std::max(file_count, proof.claim.query.partition_count));
   }
 
  private:
-  // An extract does not state the partition count, so only its other files show an addition.
+  // An extract of 0.4.0 states no partition count, so only its other files show an addition.
   [[nodiscard]] std::uint32_t count_files() const {
     std::uint32_t count = config::kMaxPartitionCount;
     while (count > 1 && !exists(get_market_file(path_, count - 1))) --count;

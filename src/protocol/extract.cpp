@@ -13,6 +13,18 @@ struct HashedOrder {
   ByteSpan payload;
 };
 
+struct SignedClaim {
+  FirmId firm{};
+  std::uint64_t since_ns = 0;
+  std::uint64_t until_ns = 0;
+  LogIndex after_index{};
+  LogIndex last_index{};
+  std::uint64_t after_timestamp_ns = 0;
+  std::uint64_t last_timestamp_ns = 0;
+  std::uint64_t order_count = 0;
+  Digest digest{};
+};
+
 }  // namespace
 
 bool is_selected(const ExtractedOrder& order, const ExtractQuery& query) {
@@ -64,7 +76,12 @@ ByteVector encode_extract_statement(const ClusterId& cluster, const ExtractClaim
   ByteVector statement;
   append_value(statement, Domain::kExtract);
   append_value(statement, cluster);
-  append_value(statement, claim);
+  const ExtractQuery& query = claim.query;
+  append_value(statement, SignedClaim{query.firm, query.since_ns, query.until_ns, query.after_index,
+                                      query.last_index, claim.after_timestamp_ns,
+                                      claim.last_timestamp_ns, claim.order_count, claim.digest});
+  // Without it, the statement is that of earlier releases, whose extracts stay valid.
+  if (query.partition_count != 1) append_value(statement, query.partition_count);
   return statement;
 }
 

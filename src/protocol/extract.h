@@ -14,6 +14,9 @@ struct ExtractQuery {
   std::uint64_t until_ns = 0;
   LogIndex after_index{};
   LogIndex last_index{};
+  // The market has at least this many partitions. A replica signs no lower count than its log has,
+  // so a verifier notices a missing extract of a partition that it does not know.
+  std::uint32_t partition_count = 1;
 
   bool operator==(const ExtractQuery&) const = default;
 };

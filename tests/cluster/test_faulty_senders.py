@@ -1,5 +1,6 @@
 """A faulty subscriber, engine or operator is counted, and delays only itself."""
 
+import json
 import struct
 from pathlib import Path
 from typing import Any
@@ -86,8 +87,22 @@ def test_endless_extract_delays_only_its_subscriber(cluster: Cluster, tmp_path: 
     cluster.start()
     cluster.read_output("add-subscriber")
     cluster.commit_orders(1)
-    endless_query = struct.pack("<BIQQQQ", 2, 1, 0, 0, 0, 2**62)
+    endless_query = struct.pack("<BIQQQQI", 2, 1, 0, 0, 0, 2**62, 1)
     for node in REPLICAS:
         sender = start_sender(cluster, "subscriber-1", node, endless_query)
         wait_until(sender.read_stdout, f"{node} has started the scan")
     cluster.read_output("export", "--firm", 0, "--output", tmp_path / "extract")
+
+
+def test_replica_answers_no_extract_query_that_omits_a_partition(cluster: Cluster) -> None:
+    cluster.start()
+    cluster.read_output("add-subscriber")
+    cluster.read_output("add-partition", "--partition", 1)
+    wait_until(lambda: json.loads(cluster.run_command("status", "--partition", 0, "--json").stdout)
+               ["replicas"][0].get("partition_count") == 2, "replica-0 has the addition")
+    senders = [start_sender(cluster, f"subscriber-{partition_count - 1}", "replica-0",
+                            struct.pack("<BIQQQQI", 2, 1, 0, 0, 0, 1, partition_count))
+               for partition_count in (1, 2)]
+    wait_until(senders[1].read_stdout, "the query with both partitions has an answer")
+    cluster.read_output("tail", "--partition", 0, "--quorum")
+    assert senders[0].read_stdout() == ""

@@ -86,7 +86,7 @@ void SubscriberStream::handle_request(const Credit& credit) {
 void SubscriberStream::handle_request(const ExtractQuery& query) {
   const ExtractAnswer answer =
       extract_signer_->answer_query(get_peer(), query, MonotonicTime::clock::now());
-  if (close_void_link()) return;
+  if (close_void_link() || query.partition_count < checked_registry_->count_partitions()) return;
   link_->send(encode_message<SubscriberResponse>(answer, buffer_));
   link_->flush();
 }
