@@ -1,4 +1,6 @@
 // Disconnect entries and operators' commands. The checker refuses any that lacks its cause.
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <set>
 
@@ -129,6 +131,18 @@ TEST_P(Administration, LeaderThatIgnoresWithdrawalsCombinesNoSilences) {
     run_without_withdrawals(reachable_replica);
   }
   EXPECT_EQ(count_type(EntryType::kSessionDisconnect), 0U);
+}
+
+// Expected to fail: a follower accepts a withdrawn disconnect for two idle ping intervals, which
+// here exceed the disconnect timeout.
+TEST_P(Administration, LeaderThatIgnoresWithdrawalsCombinesNoCloseSilences) {
+  parameters_.settings.idle_ping_interval = kDisconnectTimeout;
+  start_cluster();
+  for (const ReplicaId reachable_replica : {kFollower, kOtherFollower}) {
+    run_without_withdrawals(reachable_replica);
+  }
+  const std::size_t disconnect_count = count_type(EntryType::kSessionDisconnect);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(disconnect_count, 0U), "disconnect_count");
 }
 
 TEST_P(Administration, LeaderThatSendsABlockEarlyCombinesNoSilences) {

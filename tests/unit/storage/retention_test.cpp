@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <fstream>
 
 #include "storage/archive/archive_verification.h"
@@ -165,6 +167,42 @@ TEST_F(Retention, ClockThatStaysAheadExpiresNothing) {
   replica.run_retention_until([&] { return ++poll_count == 5000; });
   EXPECT_EQ(replica.list_segment_paths(), paths);
   replica.run_retention_until([&] { return get_first_batch_number() > 1; });
+}
+
+// Expected to fail: to a clock that is 90 minutes ahead, the files look as after that downtime.
+TEST_F(Retention, ClockThatStaysSlightlyAheadExpiresNothing) {
+  replica.options.retention = {.max_age = std::chrono::hours(1)};
+  replica.start();
+  write_intervals(5);
+  const std::vector<fs::path> paths = replica.list_segment_paths();
+  for (const fs::path& path : std::span(paths).first(4)) {
+    fs::last_write_time(path, fs::file_time_type::clock::now() - std::chrono::minutes(90));
+  }
+  int poll_count = 0;
+  replica.run_retention_until([&] { return ++poll_count == 5000; });
+  const std::uint64_t first_batch_number = get_first_batch_number();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first_batch_number, 1U), "first_batch_number");
+}
+
+// Expected to fail: no interval of over twice `max_age` counts, and a restart forgets the uptime.
+TEST_F(Retention, ReplicaThatRestartsOftenExpiresRarelyClosedSegments) {
+  replica.options.retention = {.max_age = std::chrono::hours(1)};
+  replica.start();
+  write_intervals(5);
+  auto close_time = fs::file_time_type::clock::now();
+  const std::vector<fs::path> paths = replica.list_segment_paths();
+  for (auto path = paths.rbegin(); path != paths.rend(); ++path) {
+    fs::last_write_time(*path, close_time -= std::chrono::days(1));
+  }
+  // Four runs of 1,000 s each.
+  for (int run_count = 0; run_count < 4; ++run_count) {
+    replica.shut_down();
+    replica.start();
+    int poll_count = 0;
+    replica.run_retention_until([&] { return ++poll_count == 5000; });
+  }
+  const std::uint64_t first_batch_number = get_first_batch_number();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(first_batch_number, 1U), "first_batch_number");
 }
 
 TEST_F(Retention, StartReportsAMissingSegmentBeforeTheScrubberRuns) {
