@@ -81,24 +81,53 @@ TEST_F(PollingThreadTest, ExceptionOfALeasedPassIsKept) {
   EXPECT_THROW(thread_.rethrow_failure(), std::runtime_error);
 }
 
-TEST(OutputLeasePolicyTest, RequiresShortAndFrequentStepsInARow) {
+class OutputLeasePolicyTest : public testing::TestWithParam<std::pair<Duration, Duration>> {
+ protected:
   using Policy = OutputLeasePolicy;
-  Policy policy;
-  MonotonicTime now = MonotonicTime{} + 1h;
-  const auto record_step = [&](Duration interval, Duration duration) {
-    now += interval + duration;
-    return policy.record_step(now - duration, now);
-  };
-  for (const auto& [interval, duration] : {std::pair(Policy::kMaxStepInterval + 1ns, Duration{}),
-                                           std::pair(Duration{}, Policy::kMaxStepDuration + 1ns),
-                                           std::pair(Policy::kMaxStepInterval + 1ns, Duration{})}) {
-    EXPECT_FALSE(record_step(interval, duration));
-    for (unsigned count = 1; count < 2 * Policy::kRequiredStepCount; ++count) {
-      ASSERT_EQ(record_step(Policy::kMaxStepInterval, Policy::kMaxStepDuration),
-                count >= Policy::kRequiredStepCount);
+
+  bool record_step(Duration interval, Duration duration) {
+    now_ += interval + duration;
+    return policy_.record_step(now_ - duration, now_);
+  }
+  bool record_light_step() {
+    return record_step(Policy::kMaxStepInterval, Policy::kMaxStepDuration);
+  }
+  bool record_other_step() { return record_step(GetParam().first, GetParam().second); }
+  void start_lease() {
+    ASSERT_FALSE(record_other_step());
+    for (unsigned count = 1; count <= Policy::kRequiredStepCount; ++count) {
+      ASSERT_EQ(record_light_step(), count == Policy::kRequiredStepCount);
     }
   }
+
+  Policy policy_;
+  MonotonicTime now_ = MonotonicTime{} + 1h;
+};
+
+TEST_P(OutputLeasePolicyTest, RequiresShortAndFrequentStepsInARow) {
+  ASSERT_FALSE(record_other_step());
+  for (unsigned count = 1; count < Policy::kRequiredStepCount; ++count) {
+    ASSERT_FALSE(record_light_step());
+  }
+  start_lease();
 }
+
+TEST_P(OutputLeasePolicyTest, LeaseOutlastsAStallAndEndsAtTheTimeout) {
+  start_lease();
+  EXPECT_TRUE(record_step(20ms, 1ms));
+  EXPECT_TRUE(record_light_step());
+  for (const MonotonicTime deadline = now_ + Policy::kLightStepTimeout; now_ <= deadline;) {
+    const bool has_lease = record_other_step();
+    ASSERT_EQ(has_lease, now_ <= deadline);
+  }
+  start_lease();
+}
+
+// The interval and the duration of a step that is not light.
+INSTANTIATE_TEST_SUITE_P(
+    Steps, OutputLeasePolicyTest,
+    testing::Values(std::pair(OutputLeasePolicy::kMaxStepInterval + 1ns, Duration{}),
+                    std::pair(Duration{}, OutputLeasePolicy::kMaxStepDuration + 1ns)));
 
 }  // namespace
 }  // namespace slotlog::engine
