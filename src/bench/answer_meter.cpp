@@ -24,6 +24,7 @@ constexpr double kTargetRatePerThread = 750'000;
 constexpr std::size_t kMaxFirmsPerThread = protocol::kMaxOutputStreamsPerLink;
 constexpr std::size_t kCoresPerThread = 8;
 constexpr Duration kPollInterval = std::chrono::milliseconds(1);
+constexpr Duration kPreallocatedLatency = std::chrono::milliseconds(10);
 
 std::vector<std::vector<FirmLoad>> group_loads(const Workload& workload) {
   std::map<std::uint32_t, std::vector<const FirmLoad*>> partitions;
@@ -63,6 +64,7 @@ class AnswerMeter::Reader {
                                             .unread_source = load.source->clone_source(),
                                             .source = std::move(load.source)});
       firm.next_arrival = firm.source->take_arrival();
+      firm.latency.reserve_range(kPreallocatedLatency);
       output_.open_stream({.firm = firm.id});
     }
   }

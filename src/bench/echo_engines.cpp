@@ -1,5 +1,6 @@
 #include "bench/echo_engines.h"
 
+#include <malloc.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
@@ -15,6 +16,8 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 constexpr Duration kStatusTimeout = std::chrono::seconds(1);
+// The size of one heap of a glibc arena.
+constexpr int kHeapPaddingBytes = 64 << 20;
 
 }  // namespace
 
@@ -45,6 +48,9 @@ class EchoEngines::Machine final : public StateMachine {
 EchoEngines::EchoEngines(const config::ClusterConfig& config, const admin::HostRunner& run_on_host,
                          std::size_t max_answer_size)
     : configs_(config::load_market(config.directory)), apply_times_(configs_.size()) {
+  // By default glibc grows a thread's heap with one mprotect() per page. Here the engines, the
+  // readers and the generator share the address space, so they would wait for each other's calls.
+  ::mallopt(M_TOP_PAD, kHeapPaddingBytes);
   for (std::uint32_t replica = 0; replica < protocol::kReplicaCount; ++replica) {
     const auto start_thread = [&] {
       for (std::size_t partition = 0; partition < configs_.size(); ++partition) {

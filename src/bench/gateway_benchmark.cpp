@@ -136,10 +136,11 @@ class LogMatcher {
 // The number of workers, and of generator threads. A polling thread that shares its core waits for
 // whole time slices, so they get only the cores that the cluster and the engines leave.
 std::size_t choose_tcp_thread_count(std::size_t lane_count, const Workload& workload) {
-  // A replica's ordering thread, and its engine's applying and output threads.
-  constexpr std::size_t kOtherThreadsPerReplica = 3;
-  // For the writers, checkpoints and snapshots. With fewer, they displace polling threads.
-  constexpr std::size_t kBackgroundCoreCount = 4;
+  // A replica's ordering thread, and its engine's applying thread.
+  constexpr std::size_t kOtherThreadsPerReplica = 2;
+  // The three writers, checkpointers and output writers are busy at the same time, and a durable
+  // answer waits for the writers. The kernel needs two more for threads whose core is stalled.
+  constexpr std::size_t kBackgroundCoreCount = 11;
   const std::size_t core_count = count_available_cores();
   const auto count_used_cores = [&](std::size_t thread_count) {
     return protocol::kReplicaCount * (lane_count + kOtherThreadsPerReplica) + kBackgroundCoreCount +
