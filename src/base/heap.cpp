@@ -9,14 +9,15 @@
 namespace slotlog {
 namespace {
 
-// Below glibc's highest mmap threshold, so that each block comes from the heap.
-constexpr int kBlockSize = 16 << 20;
+constexpr std::size_t kBlockSize = 16 << 20;
 
 }  // namespace
 
 void reserve_heap(std::size_t size) {
   ::mallopt(M_ARENA_MAX, 1);
-  ::mallopt(M_MMAP_THRESHOLD, 2 * kBlockSize);
+  // Unmapping 100 MB holds the memory map's lock for over 10 ms, and with it each thread that
+  // allocates.
+  ::mallopt(M_MMAP_MAX, 0);
   ::mallopt(M_TRIM_THRESHOLD, -1);
   // Each block is advised and zeroed here, and joins the free heap on return.
   std::vector<std::vector<std::byte, HugePageAllocator<std::byte>>> blocks(size / kBlockSize);

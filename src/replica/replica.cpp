@@ -25,6 +25,7 @@
 #include "replica/services/table_stage.h"
 #include "replica/services/verifier_stage.h"
 #include "replica/status/metrics_server.h"
+#include "storage/checkpoints/checkpoint_files.h"
 
 namespace slotlog::replica {
 namespace {
@@ -32,6 +33,9 @@ namespace {
 // Covers pending orders, two session tables with their payloads, encoded tables, queues and
 // buffers.
 constexpr std::size_t kHeapBytesPerFirm = 352 * 1024;
+// That much is reserved for at most this many firms, unless a stored table shows more sessions.
+constexpr std::size_t kMinReservedFirmCount = 1024;
+constexpr std::size_t kHeapBytesPerTableByte = 16;
 constexpr Duration kInstallationPollInterval = std::chrono::milliseconds(100);
 constexpr Duration kRestartRetryInterval = std::chrono::seconds(1);
 constexpr std::string_view kCapacityReason = "restarting with room for more firms";
@@ -74,6 +78,15 @@ storage::Options make_storage_options(const config::ClusterConfig& config, Repli
       config::get_engine_directory(config, id), config.get_cluster_id());
   if (process.epoch) options.run_epoch_write = retry_restart_step;
   return options;
+}
+
+// Loading a large table would otherwise spend most of its time on page faults.
+std::size_t estimate_heap_size(const config::ClusterConfig& config, ReplicaId id) {
+  const std::size_t table_size =
+      storage::find_largest_table_size(config::make_storage_options(config, id).data_directory);
+  return std::min(
+      kHeapBytesPerFirm * config.get_firm_capacity(),
+      std::max(kHeapBytesPerFirm * kMinReservedFirmCount, kHeapBytesPerTableByte * table_size));
 }
 
 // Members are in dependency order. In particular, a stage's links outlive it.
@@ -349,11 +362,12 @@ void run_replica(const config::ClusterConfig& config, ReplicaId id, const Extens
   config::ClusterConfig current_config = config;
   require_current_keys(current_config, id, key);
   const ThreadPlan thread_plan = prepare_threads(config, id, pinned_cores);
-  reserve_heap(kHeapBytesPerFirm * std::min<std::size_t>(config.get_firm_capacity(), 1024));
+  reserve_heap(estimate_heap_size(config, id));
   run_unless_fenced(config, id, [&] {
     process.agent.emplace(std::make_shared<config::LiveConfig>(current_config), key,
                           &request_shutdown);
     while (!run_instance(current_config, id, thread_plan, extensions, process)) {
+      reserve_heap(estimate_heap_size(current_config, id));
     }
   });
   if (process.agent->is_retired()) throw InputError(config::describe_retirement(identity));

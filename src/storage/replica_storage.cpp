@@ -132,8 +132,8 @@ class ReplicaStorage::Components {
   bool write_to_disk() {
     const bool has_backlog = writer.write_batches();
     store.remove_recovering_mark();
-    checkpoints.write_queued(cursors.durable_batch_number.load(std::memory_order_relaxed));
-    return has_backlog;
+    return checkpoints.write_queued(cursors.durable_batch_number.load(std::memory_order_relaxed)) ||
+           has_backlog;
   }
 
   void set_disk_error(const std::string& error) {

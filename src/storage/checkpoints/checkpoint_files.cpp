@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/numeric/conversion/cast.hpp>
 
 #include "base/errors.h"
 #include "base/whole_file.h"
 #include "protocol/checkpoint_store.h"
-#include "storage/format/aligned_buffer.h"
 #include "storage/format/envelope.h"
 #include "storage/format/ownership.h"
 
@@ -20,6 +20,15 @@ struct TableFile {
   protocol::ClusterId cluster;
   ByteSpan table;
 };
+
+// What precedes the table's bytes in an encoded TableFile.
+struct TableFilePrefix {
+  protocol::ClusterId cluster;
+  std::uint32_t table_size = 0;
+};
+
+constexpr std::size_t kTablePrefixSize = get_envelope_size(TableFilePrefix{});
+static_assert(kTablePrefixSize == get_envelope_size(TableFile{}));
 
 constexpr std::size_t kJournalEntrySize = get_envelope_size(JournalEntry{});
 static_assert(kMinKeptJournalSize >= 2 * protocol::kMinKeptCheckpointCount * kJournalEntrySize);
@@ -77,6 +86,18 @@ std::vector<std::filesystem::path> list_table_files(const std::filesystem::path&
   return paths;
 }
 
+std::uint64_t find_largest_table_size(const std::filesystem::path& data_directory) {
+  std::uint64_t size = 0;
+  try {
+    for (const std::filesystem::path& path : list_table_files(data_directory)) {
+      size = std::max<std::uint64_t>(size, std::filesystem::file_size(path));
+    }
+  } catch (const std::filesystem::filesystem_error&) {
+    // Opening the storage reports the error.
+  }
+  return size;
+}
+
 std::optional<ByteSpan> get_encoded_table(ByteSpan file_bytes, const Options& options) {
   const auto file = decode_envelope<TableFile>(EnvelopeType::kTable, file_bytes);
   if (!file) return std::nullopt;
@@ -95,7 +116,7 @@ std::optional<SessionTable> decode_table_file(ByteSpan bytes, const Options& opt
 
 ByteSpan read_encoded_table(const File& file, std::uint64_t offset, MutableByteSpan output) {
   if (offset >= file.get_size()) return {};
-  return file.read_at(get_envelope_size(TableFile{}) + offset, output);
+  return file.read_at(kTablePrefixSize + offset, output);
 }
 
 SessionTable load_newest_table(const Options& options, std::uint64_t last_batch_number) {
@@ -107,19 +128,39 @@ SessionTable load_newest_table(const Options& options, std::uint64_t last_batch_
   return SessionTable(options.firm_count);
 }
 
+// Direct I/O: a buffered write of a large table would hold up the segments five times as long.
+TableFileWriter::TableFileWriter(const Options& options, std::filesystem::path path, ByteSpan table)
+    : path_(std::move(path)),
+      file_(path_.parent_path() / "table.tmp", O_WRONLY | O_CREAT | O_TRUNC | O_DIRECT),
+      remaining_(table),
+      step_(align_up(std::min(get_envelope_size(TableFile{{}, table}), kStepSize),
+                     kDirectIoAlignment)) {
+  protocol::write_value(
+      step_.data() + kEnvelopeHeaderSize,
+      TableFilePrefix{options.owner.cluster, boost::numeric_cast<std::uint32_t>(table.size())});
+  write_envelope_header(EnvelopeType::kTable, MutableByteSpan(step_).first(kTablePrefixSize),
+                        table);
+}
+
+bool TableFileWriter::write_step() {
+  const std::size_t prefix_size = offset_ == 0 ? kTablePrefixSize : 0;
+  const ByteSpan part = remaining_.first(std::min(remaining_.size(), step_.size() - prefix_size));
+  copy_bytes(part, step_.data() + prefix_size);
+  const std::size_t size = prefix_size + part.size();
+  file_.write_at(offset_, ByteSpan(step_).first(align_up(size, kDirectIoAlignment)));
+  offset_ += size;
+  remaining_ = remaining_.subspan(part.size());
+  if (!remaining_.empty()) return false;
+  file_.set_size(offset_);
+  file_.sync_data();
+  std::filesystem::rename(file_.get_path(), path_);
+  sync_path(path_.parent_path());
+  return true;
+}
+
 void write_table_file(const Options& options, const std::filesystem::path& path, ByteSpan table) {
-  const std::filesystem::path temporary_path = path.parent_path() / "table.tmp";
-  const TableFile contents{options.owner.cluster, table};
-  const std::uint64_t size = get_envelope_size(contents);
-  // Direct I/O: a buffered write of a large table would hold up the segments five times as long.
-  AlignedBuffer bytes(align_up(size, kDirectIoAlignment));
-  write_envelope(EnvelopeType::kTable, contents, bytes);
-  const File file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC | O_DIRECT);
-  file.write_at(0, bytes);
-  file.set_size(size);
-  file.sync_data();
-  std::filesystem::rename(temporary_path, path);
-  sync_path(path.parent_path());
+  for (TableFileWriter writer(options, path, table); !writer.write_step();) {
+  }
 }
 
 CheckpointJournal decode_checkpoint_journal(ByteSpan bytes, const protocol::ClusterId& cluster) {

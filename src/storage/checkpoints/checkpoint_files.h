@@ -6,6 +6,7 @@
 #include "base/file_io.h"
 #include "protocol/certificates.h"
 #include "protocol/session_table.h"
+#include "storage/format/aligned_buffer.h"
 #include "storage/format/options.h"
 
 // A data directory keeps a few session tables, and a journal with one fixed-size entry for every
@@ -19,6 +20,8 @@ std::filesystem::path get_table_path(const std::filesystem::path& data_directory
 
 // Oldest first.
 std::vector<std::filesystem::path> list_table_files(const std::filesystem::path& data_directory);
+// The size of the largest of those files, as far as they can be listed.
+std::uint64_t find_largest_table_size(const std::filesystem::path& data_directory);
 // These return nothing if the file is damaged, and throw InputError if it belongs to another
 // cluster or is not understood.
 std::optional<ByteSpan> get_encoded_table(ByteSpan file_bytes, const Options& options);
@@ -28,7 +31,28 @@ ByteSpan read_encoded_table(const File& file, std::uint64_t offset, MutableByteS
 // The newest undamaged table up to `last_batch_number`, or that of the empty log.
 protocol::SessionTable load_newest_table(const Options& options,
                                          std::uint64_t last_batch_number = UINT64_MAX);
-// Atomic and durable. `table` is an encoded SessionTable.
+
+// Writes a table's file in steps, between which its thread can write segments.
+class TableFileWriter {
+ public:
+  static constexpr std::size_t kStepSize = kMebibyte;
+
+  // `table` is an encoded SessionTable, and must outlive this object.
+  TableFileWriter(const Options& options, std::filesystem::path path, ByteSpan table);
+
+  // Returns true once the file has appeared, atomically and durably. Must not be called after that,
+  // or after an exception.
+  bool write_step();
+
+ private:
+  std::filesystem::path path_;
+  File file_;
+  ByteSpan remaining_;
+  std::uint64_t offset_ = 0;
+  AlignedBuffer step_;
+};
+
+// Runs all steps of a TableFileWriter.
 void write_table_file(const Options& options, const std::filesystem::path& path, ByteSpan table);
 
 struct JournalEntry {

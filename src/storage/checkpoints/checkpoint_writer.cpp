@@ -21,16 +21,19 @@ void CheckpointWriter::save_certificate(const protocol::CheckpointCertificate& c
   queue_.push_back({{options_->owner.cluster, true, certificate}});
 }
 
-void CheckpointWriter::write_queued(std::uint64_t durable_batch_number) {
-  take_queued(durable_batch_number);
+bool CheckpointWriter::write_queued(std::uint64_t durable_batch_number) {
+  // Newer tables must not displace one that is partly written, or none might ever be finished.
+  const bool defers_queue = table_writer_.has_value();
+  if (!defers_queue) take_queued(durable_batch_number);
   // The journal comes first: a restart recomputes only the checkpoints after the newest table.
   if (!unwritten_entries_.empty()) write_entries();
   for (; !unwritten_tables_.empty(); unwritten_tables_.pop_front()) {
-    write_table(unwritten_tables_.front());
+    if (!continue_table(unwritten_tables_.front())) return true;
   }
   for (const std::uint64_t batch_number : index_->take_obsolete_tables()) {
     std::filesystem::remove(get_table_path(options_->data_directory, batch_number));
   }
+  return defers_queue;
 }
 
 void CheckpointWriter::take_queued(std::uint64_t durable_batch_number) {
@@ -58,10 +61,19 @@ void CheckpointWriter::write_entries() {
   }
 }
 
-void CheckpointWriter::write_table(const Item& item) {
-  write_table_file(*options_, get_table_path(options_->data_directory, item.get_batch_number()),
+// An exception destroys the writer, so the next call starts the file again.
+bool CheckpointWriter::continue_table(const Item& item) {
+  std::optional<TableFileWriter> writer = std::exchange(table_writer_, std::nullopt);
+  if (!writer) {
+    writer.emplace(*options_, get_table_path(options_->data_directory, item.get_batch_number()),
                    item.table);
+  }
+  if (!writer->write_step()) {
+    table_writer_ = std::move(writer);
+    return false;
+  }
   index_->add_table(item.get_batch_number(), item.last_index);
+  return true;
 }
 
 }  // namespace slotlog::storage

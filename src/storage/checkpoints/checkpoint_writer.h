@@ -21,8 +21,9 @@ class CheckpointWriter final : public protocol::CheckpointStore {
   void save_certificate(const protocol::CheckpointCertificate& certificate) override;
 
   // Writes what is queued, up to `durable_batch_number`, and removes what that makes obsolete.
-  // After an exception, it can be called again.
-  void write_queued(std::uint64_t durable_batch_number);
+  // Stops after one step of a larger table. Returns whether work may remain. After an exception, it
+  // can be called again.
+  bool write_queued(std::uint64_t durable_batch_number);
 
  private:
   struct Item {
@@ -38,7 +39,8 @@ class CheckpointWriter final : public protocol::CheckpointStore {
 
   void take_queued(std::uint64_t durable_batch_number);
   void write_entries();
-  void write_table(const Item& item);
+  // Returns whether the table of `item` is complete.
+  bool continue_table(const Item& item);
 
   const Options* options_;
   TableIndex* index_;
@@ -48,6 +50,8 @@ class CheckpointWriter final : public protocol::CheckpointStore {
   // The writing thread's: what it took from the queue and has not yet made durable.
   std::vector<JournalEntry> unwritten_entries_;
   std::deque<Item> unwritten_tables_;
+  // Of the first of those, between its steps.
+  std::optional<TableFileWriter> table_writer_;
   std::optional<std::uint64_t> journal_size_;
   std::uint64_t compacted_journal_size_ = 0;
 };

@@ -32,6 +32,12 @@ void write_envelope_header(EnvelopeType type, MutableByteSpan envelope) {
   protocol::write_value(envelope.data(), compute_envelope_checksum(envelope));
 }
 
+void write_envelope_header(EnvelopeType type, MutableByteSpan prefix, ByteSpan rest) {
+  protocol::write_value(prefix.data(), EnvelopeHeader{0, type, kFormatVersion});
+  protocol::write_value(prefix.data(), compute_joined_vector_hash(
+                                           prefix.subspan(sizeof(EnvelopeHeader::checksum)), rest));
+}
+
 std::optional<ByteSpan> get_envelope_body(EnvelopeType type, ByteSpan envelope) {
   EnvelopeHeader header;
   ByteSpan body = envelope;

@@ -35,6 +35,8 @@ enum class EnvelopeType : std::uint32_t {
 
 // Writes the header of `envelope`, whose body is in place.
 void write_envelope_header(EnvelopeType type, MutableByteSpan envelope);
+// The same for the envelope that consists of `prefix` and `rest`.
+void write_envelope_header(EnvelopeType type, MutableByteSpan prefix, ByteSpan rest);
 
 // Returns nothing if `envelope` is damaged. Throws InputError if it is undamaged and of an
 // unknown format version, which must not be mistaken for damage and overwritten.

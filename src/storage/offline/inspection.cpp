@@ -238,7 +238,7 @@ bool can_replay_log(const Options& options, std::uint64_t last_table_batch_numbe
 
 Inspection inspect_replica(const Options& options, const SegmentCatalog& catalog,
                            std::uint64_t last_table_batch_number) {
-  const SessionTable checkpoint_table = load_newest_table(options, last_table_batch_number);
+  SessionTable checkpoint_table = load_newest_table(options, last_table_batch_number);
   if (checkpoint_table.get_tip().next_index < catalog.get_log_start().next_index) {
     throw std::system_error(std::make_error_code(std::errc::io_error),
                             "reading again the session tables in " +
@@ -246,11 +246,11 @@ Inspection inspect_replica(const Options& options, const SegmentCatalog& catalog
   }
   Inspection inspection{.log_start = catalog.get_log_start(),
                         .checkpoint_table = checkpoint_table,
-                        .table = checkpoint_table};
+                        .table = std::move(checkpoint_table)};
   inspect_disk_state(options, inspection);
   select_buffer_or_record(options, inspection);
   check_segment_clusters(options, catalog,
-                         catalog.find_segment({.batch_number = get_batch_count(checkpoint_table)}));
+                         catalog.find_segment({.batch_number = get_batch_count(inspection.table)}));
   replay_segments(catalog, inspection);
   if (inspection.buffer) {
     inspect_buffer(inspection);
