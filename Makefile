@@ -115,6 +115,7 @@ campaign: configure-release
 	TMPDIR=/dev/shm $(PYTHON) -m pytest tests/cluster/default_settings_campaign.py \
 	  tests/cluster/load_campaign.py tests/cluster/saturation_campaign.py \
 	  tests/cluster/repair_campaign.py tests/cluster/promise_campaign.py \
+	  tests/cluster/rejoin_campaign.py \
 	  -rP --load-rate $(RUN_RATE) --campaign-seed $(SEED)
 
 build-packages test-packages: %-packages:

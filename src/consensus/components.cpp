@@ -119,7 +119,8 @@ void Core::Components::send_core_state() {
       follow_value(sent_state_.round_trip_ns, detector.get_round_trip()),
       follow_value(sent_state_.timeout_ns, context.timeout),
       follow_value(sent_state_.failure_timeout_ns, context.failure_timeout),
-      follow_value(sent_state_.delay_threshold_ns, context.delay_threshold)};
+      follow_value(sent_state_.delay_threshold_ns, context.delay_threshold),
+      context.phase == Phase::kNonMember && catch_up.is_far_behind()};
   if (std::exchange(sent_state_, state) != state) context.send_to_lanes(state);
 }
 
@@ -133,7 +134,7 @@ void Core::Components::advance_log() {
     context.environment.flush_messages();
     voting.commit_prepared();
   } else if (context.phase == Phase::kNonMember) {
-    standby.advance_log();
+    standby.advance_log(catch_up.is_far_behind());
   }
   const bool commits_through_memnodes =
       context.phase == Phase::kActive

@@ -10,7 +10,12 @@ Admission::Admission(LaneContext& context, PendingOrders& pending, HeldBatches& 
       echoes_(echoes),
       direct_firms_(direct_firms),
       slots_(context.table.get_firm_count()),
-      ready_slots_(slots_.get_slot_count()) {}
+      diverged_slots_(slots_.get_slot_count()),
+      ready_slots_(slots_.get_slot_count()) {
+  for (std::uint32_t index = 0; index < slots_.get_slot_count(); ++index) {
+    slots_[SessionSlot{index}].voted = context.table.get_cursor(SessionSlot{index});
+  }
+}
 
 [[gnu::flatten]] void Admission::add_order(const Order& order, const Digest& digest,
                                            bool is_signed) {
@@ -237,22 +242,23 @@ void Admission::reset_view() {
   ready_links_.clear();
 }
 
+// A non-member calls this after each fetch, so it must not visit every slot.
 void Admission::reset_voted_log(ByteSpan entries) {
-  const std::uint32_t lane_count = context_.settings.lane_count;
-  for (std::uint32_t firm = get_value(context_.lane); firm < slots_.get_firm_count();
-       firm += lane_count) {
-    for (std::uint32_t number = 0; number < kSessionsPerFirm; ++number) {
-      const SessionSlot slot = make_session_slot(FirmId{firm}, number);
-      slots_[slot].voted = context_.table.get_cursor(slot);
-      ready_slots_.push_slot_if(
-          slot, context_.is_leader() && pending_.get_versions(slot).version_count > 0);
-    }
+  for (auto slot = diverged_slots_.find_slot(0); slot;
+       slot = diverged_slots_.find_slot(get_value(*slot))) {
+    slots_[*slot].voted = context_.table.get_cursor(*slot);
+    diverged_slots_.remove_slot_if(*slot, true);
   }
   if (context_.is_leader()) {
+    for (auto slot = pending_.find_occupied_slot(0); slot;
+         slot = pending_.find_occupied_slot(get_value(*slot) + 1)) {
+      ready_slots_.push_slot_if(*slot, true);
+    }
     for (const std::uint32_t link_index : batches_.list_links()) mark_link_ready(link_index);
   }
   visit_list<LaneEntry>(entries, [this](const LaneEntry& entry) {
     context_.table.require_slot(get_slot(entry.session));
+    mark_diverged_slot(get_slot(entry.session));
     slots_[get_slot(entry.session)].voted.advance_past({entry.session, entry.sequence, entry.type});
   });
 }

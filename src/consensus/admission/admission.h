@@ -48,6 +48,8 @@ class Admission {
   void reset_view();
   // Makes the voted log the committed one followed by these encoded LaneEntries.
   void reset_voted_log(ByteSpan entries);
+  // Call for each entry of a discarded block, and for each that commits in no block of this lane.
+  void mark_diverged_slot(SessionSlot slot) { diverged_slots_.add_slot(slot); }
 
   [[nodiscard]] bool has_ready_orders() const {
     return !ready_slots_.is_empty() || !ready_links_.empty();
@@ -181,6 +183,8 @@ class Admission {
   DirectFirms& direct_firms_;
 
   SlotMap<SlotState> slots_;
+  // Each slot whose voted cursor may differ from its committed one once the lane has no block.
+  SlotSet diverged_slots_;
   // Each slot that may have a ready order.
   SlotQueue ready_slots_;
   // Each link whose first batch may be ready.

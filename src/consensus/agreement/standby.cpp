@@ -22,7 +22,7 @@ constexpr Duration kReturnGroupTimeout = std::chrono::milliseconds(250);
 void Standby::reset_view() {
   next_parent_number_ = 0;
   has_followed_view_ = false;
-  view_start_time_ = context_.get_time();
+  hold_start_time_ = context_.get_time();
   buffered_.clear();
   buffered_bytes_ = 0;
 }
@@ -66,12 +66,13 @@ void Standby::drop_front() {
   buffered_.pop_front();
 }
 
-void Standby::advance_log() {
+void Standby::advance_log(bool is_far_behind) {
   SLOTLOG_ASSERT(context_.phase == Phase::kNonMember);
   while (!buffered_.empty() && apply_cut(buffered_.front().get_cut())) {
     drop_front();
     ledger_.commit_reported();
   }
+  if (is_far_behind) hold_start_time_ = context_.get_time();
   update_hold_ratio();
   track_returning_sessions();
 }
@@ -87,7 +88,7 @@ void Standby::track_returning_sessions() {
 // have to sign its orders until it is attached.
 bool Standby::are_sessions_returning() const {
   return context_.get_time() < std::min(return_time_ + kReturnGroupTimeout,
-                                        view_start_time_ + context_.settings.max_probation);
+                                        hold_start_time_ + context_.settings.max_probation);
 }
 
 void Standby::update_hold_ratio() {
@@ -101,7 +102,7 @@ void Standby::update_hold_ratio() {
   // Once correct clients have had time to connect, the others are faulty or cut off, however many.
   const Duration horizon = context_.settings.max_probation;
   holds_orders_ = unheld_count * kMaxUnheldDivisor <= order_count ||
-                  (now - view_start_time_ > horizon / 2 && now - last_held_time_ < horizon);
+                  (now - hold_start_time_ > horizon / 2 && now - last_held_time_ < horizon);
   window_committed_count_ += order_count;
   window_unheld_count_ += unheld_count;
   window_start_time_ = now;

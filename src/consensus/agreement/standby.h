@@ -19,7 +19,8 @@ class Standby {
 
   // These require Phase::kNonMember.
   void handle_proposal(ReplicaId source, const Propose& proposal);
-  void advance_log();
+  // `is_far_behind` is CatchUp::is_far_behind().
+  void advance_log(bool is_far_behind);
 
   // This replica holds the orders of the clients, and its disk keeps up. Each member compares the
   // clocks itself, because a lying member could report a false one here.
@@ -49,7 +50,8 @@ class Standby {
   std::uint64_t window_committed_count_ = 0;
   std::uint64_t window_unheld_count_ = 0;
   MonotonicTime window_start_time_;
-  MonotonicTime view_start_time_ = context_.get_time();
+  // The start of the view, or the later time at which the lanes resumed holding orders.
+  MonotonicTime hold_start_time_ = context_.get_time();
   MonotonicTime last_held_time_;
   bool holds_orders_ = true;
   // The lanes' total of returned sessions when it last had risen by a group, and that time.

@@ -7,12 +7,18 @@ namespace {
 constexpr int kMaxSlowdown = 2;
 // Bounds the pause that the primary can earn in advance, and its debt.
 constexpr Duration kMaxPause = 2 * PeerFetch::kMaxQueryDelay;
+// A session with a quarter of these fills PendingOrders' standby window.
+constexpr std::uint64_t kMaxNearEntryCount = 16384;
+// A fetch cannot get closer than one round trip, so each of these adds that count again.
+constexpr Duration kRoundTripPerNearCount = std::chrono::milliseconds(4);
+constexpr std::uint64_t kMeasuredBatchCount = 512;
 
 }  // namespace
 
 CatchUp::CatchUp(Context& context, Ledger& ledger, const FailureDetector& detector)
     : context_(context),
       ledger_(ledger),
+      detector_(detector),
       fetches_{PeerFetch(context, ledger, detector, context.peers[0], required_),
                PeerFetch(context, ledger, detector, context.peers[1], required_)} {}
 
@@ -25,11 +31,34 @@ void CatchUp::reset_view() {
 }
 
 void CatchUp::advance_fetch() {
+  update_batch_size();
   if (get_primary().has_staged_batches() || get_secondary().has_staged_batches()) store_batches();
   const std::optional<Position> target = choose_target();
   advance_round(target);
   get_primary().advance_requests(target);
   get_secondary().advance_requests(target && !is_secondary_paused() ? target : std::nullopt);
+}
+
+const Position& CatchUp::get_reported_position() const {
+  return std::ranges::min(ledger_.get_highest_report(context_.peers[0]),
+                          ledger_.get_highest_report(context_.peers[1]), {},
+                          &Position::batch_number);
+}
+
+void CatchUp::update_batch_size() {
+  const LogTip& tip = ledger_.get_tip();
+  const std::uint64_t batch_count = tip.position.batch_number - measured_tip_.position.batch_number;
+  if (batch_count < kMeasuredBatchCount) return;
+  batch_entry_count_ =
+      (get_value(tip.next_index) - get_value(measured_tip_.next_index)) / batch_count;
+  measured_tip_ = tip;
+}
+
+bool CatchUp::is_far_behind() const {
+  const std::uint64_t max_entry_count =
+      kMaxNearEntryCount * (1 + detector_.get_round_trip() / kRoundTripPerNearCount);
+  return get_reported_position().batch_number >
+         ledger_.get_committed().batch_number + max_entry_count / batch_entry_count_;
 }
 
 bool CatchUp::has_reached(const Position& position) const {
@@ -65,9 +94,7 @@ void CatchUp::extend_pause(std::size_t trusted_byte_count) {
 std::optional<Position> CatchUp::choose_target() {
   const std::uint64_t committed = ledger_.get_committed().batch_number;
   if (required_ && has_reached(*required_)) required_.reset();
-  const Position& reported =
-      std::ranges::min(ledger_.get_highest_report(context_.peers[0]),
-                       ledger_.get_highest_report(context_.peers[1]), {}, &Position::batch_number);
+  const Position& reported = get_reported_position();
   if (!required_ && reported.batch_number <= committed) {
     start_time_.reset();
     return std::nullopt;

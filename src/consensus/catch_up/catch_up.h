@@ -32,6 +32,8 @@ class CatchUp {
   }
   void advance_fetch();
   [[nodiscard]] FetchProgress get_progress() const;
+  // The log lacks more orders than the lanes can hold, so it will fetch those that arrive now.
+  [[nodiscard]] bool is_far_behind() const;
 
  private:
   // Lasts until the log reaches the target that the fetch had at `start_time`.
@@ -45,6 +47,9 @@ class CatchUp {
   PeerFetch& get_secondary() { return fetches_[1 - primary_index_]; }
   [[nodiscard]] bool has_reached(const Position& position) const;
   [[nodiscard]] bool is_secondary_paused();
+  // The lower of the peers' highest reports, which no liar can inflate.
+  [[nodiscard]] const Position& get_reported_position() const;
+  void update_batch_size();
   void store_batches();
   void extend_pause(std::size_t trusted_byte_count);
   std::optional<Position> choose_target();
@@ -52,6 +57,7 @@ class CatchUp {
 
   Context& context_;
   Ledger& ledger_;
+  const FailureDetector& detector_;
   std::optional<Position> required_;
   std::array<PeerFetch, 2> fetches_;
   std::size_t primary_index_ = 0;
@@ -59,6 +65,9 @@ class CatchUp {
   MonotonicTime resume_time_;
   std::optional<Round> round_;
   Duration last_round_duration_{};
+  // The mean entry count of recent batches, and the tip at which it was computed.
+  std::uint64_t batch_entry_count_ = 1;
+  LogTip measured_tip_;
 
   // A fetch starts only when commits have stopped at `stalled_number_` until `start_time_`.
   std::uint64_t stalled_number_ = 0;

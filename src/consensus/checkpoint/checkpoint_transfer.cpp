@@ -144,6 +144,13 @@ void CheckpointTransfer::report_progress() {
   }
 }
 
+bool CheckpointTransfer::is_replacing_log() const {
+  const Peer& first = peers_[peer_ids_[0]];
+  const Peer& second = peers_[peer_ids_[1]];
+  return first.offer.first_batch_number != 0 && second.offer.first_batch_number != 0 &&
+         (first.download || second.download);
+}
+
 std::uint64_t CheckpointTransfer::get_highest_offer() const {
   return std::max(peers_[peer_ids_[0]].offer.first_batch_number,
                   peers_[peer_ids_[1]].offer.first_batch_number);

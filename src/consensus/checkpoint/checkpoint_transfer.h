@@ -30,7 +30,9 @@ class CheckpointTransfer {
   // Call at least once per tick. `next_batch_number` follows this replica's committed log.
   void run_timers(MonotonicTime now, std::uint64_t next_batch_number,
                   const FetchProgress& progress);
-  // SessionTable::get_log_size() of the checkpointed log.
+  // A table that will replace the log is being downloaded. One faulty peer cannot cause this.
+  [[nodiscard]] bool is_replacing_log() const;
+  // The total size of the committed batch records.
   void set_log_size(std::uint64_t log_size) { log_size_ = log_size; }
 
  private:

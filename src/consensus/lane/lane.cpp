@@ -15,6 +15,8 @@ void Lane::set_time(MonotonicTime now) {
   components_->context.clock.set_time(now, components_->context.timeout / 8);
 }
 
+bool Lane::needs_orders() const { return !components_->context.is_far_behind; }
+
 void Lane::handle_order(const Order& order, const Digest& digest) {
   // The gate charges for no order that is held.
   components_->admission.unpack_slot(get_slot(order.session));

@@ -24,6 +24,9 @@ class Lane {
 
   virtual void set_time(MonotonicTime now);
 
+  // False while the replica is so far behind that it will fetch the orders that arrive now. The
+  // driver then skips unsigned orders: holding them costs more than fetching them.
+  [[nodiscard]] bool needs_orders() const;
   // The client inputs are valid (is_valid) and come from the link that their slot is attached to.
   virtual void handle_order(const protocol::Order& order, const protocol::Digest& digest);
   virtual void handle_batch(const ReceivedBatch& batch);

@@ -71,6 +71,7 @@ void Lane::Components::handle_input(const CoreState& state) {
   context.is_recovering = state.is_recovering;
   if (context.is_stalled()) context.stall_end_time = context.get_time();
   context.is_blocked = state.is_blocked;
+  context.is_far_behind = state.is_far_behind;
   context.is_working = state.is_working;
   context.is_overloaded = state.is_overloaded;
   context.round_trip = Duration(state.round_trip_ns);
@@ -150,9 +151,10 @@ void Lane::Components::remove_void_entries() {
   const AdminAction action = registry.get_last_command().command.action;
   const bool is_halt = action == AdminAction::kHalt && context.refuses_orders();
   if (is_halt) resends.discard_resends();
-  for (std::uint32_t index = 0; index < context.table.get_firm_count(); ++index) {
-    if (is_halt || registry.get_firm(FirmId{index}).revision == registry.get_last_index()) {
-      pending.remove_firm(FirmId{index});
+  for (auto slot = pending.find_occupied_slot(0); slot;
+       slot = pending.find_occupied_slot(get_value(*slot) + 1)) {
+    if (is_halt || registry.get_firm(get_firm(*slot)).revision == registry.get_last_index()) {
+      pending.remove_firm(get_firm(*slot));
     }
   }
   if (action != AdminAction::kCloseDay) return;

@@ -87,6 +87,7 @@ struct LaneContext : BasicContext<LaneContext> {
   bool is_working = false;
   bool is_overloaded = false;
   bool is_blocked = false;
+  bool is_far_behind = false;
   MonotonicTime stall_end_time;
   // When OverdueScanner last found over a third of the sessions with orders overdue.
   MonotonicTime backlog_time;

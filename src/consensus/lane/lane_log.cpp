@@ -16,10 +16,24 @@ void LaneLog::suspend_blocks(const SuspendBlocks& input) {
   run_number_ = input.run_number;
   first_number_ = 0;
   blocks_.clear();
+  for (const Entry& entry : entries_) {
+    if (entry.batch != nullptr) {
+      mark_diverged_slots(entry.batch->get_orders());
+    } else {
+      admission_.mark_diverged_slot(get_slot(entry.descriptor.session));
+    }
+  }
   entries_.clear();
   while (!batches_.get_voted().empty()) batches_.return_voted();
   prepared_block_count_ = prepared_entry_count_ = 0;
   store_.discard_blocks_after(input.last_kept);
+}
+
+void LaneLog::mark_diverged_slots(ByteSpan entries) {
+  visit_list<Order>(entries, [this](const Order& entry) {
+    context_.table.require_slot(get_slot(entry.session));
+    admission_.mark_diverged_slot(get_slot(entry.session));
+  });
 }
 
 void LaneLog::resume_blocks(std::uint64_t next_number) {
@@ -206,6 +220,7 @@ void LaneLog::commit_entries(const CommitEntries& input) {
 
 // No client waits for the old orders that a replica fetches, and a resend gets an answer.
 void LaneLog::commit_run(const LaneRun& run) {
+  mark_diverged_slots(run.entries);
   std::uint64_t index = get_value(run.first_index);
   for (ByteSpan entries = run.entries; !entries.empty();) {
     Order entry;

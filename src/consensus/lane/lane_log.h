@@ -74,6 +74,8 @@ class LaneLog {
   void acknowledge_prepared(Entry& entry, LogIndex index);
   void acknowledge_committed(const Entry& entry, LogIndex index);
   void acknowledge_batch(const HeldBatch& batch, LogIndex first_index);
+  // `entries` are encoded Orders.
+  void mark_diverged_slots(ByteSpan entries);
   void commit_run(const LaneRun& run);
   // Also frees `batch`.
   void apply_batch(const HeldBatch& batch, LogIndex first_index);

@@ -33,6 +33,8 @@ struct CoreState {
   std::int64_t timeout_ns = 0;
   std::int64_t failure_timeout_ns = 0;
   std::int64_t delay_threshold_ns = 0;
+  // A non-member for which CatchUp::is_far_behind(). It will fetch the orders that arrive now.
+  bool is_far_behind = false;
 
   bool operator==(const CoreState&) const = default;
 };

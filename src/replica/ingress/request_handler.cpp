@@ -61,6 +61,7 @@ bool RequestHandler::admit_order(Connection& connection, SessionSlot slot) {
 }
 
 void RequestHandler::handle_request(Connection& connection, const Order& order) {
+  if (order.type == EntryType::kOrder && !lane_->needs_orders()) return;
   if (!admit_order(connection, get_slot(order.session))) return;
   latency_sampler_->record_order(order, now_);
   lane_->handle_order(order, compute_order_digest(order));
@@ -69,6 +70,7 @@ void RequestHandler::handle_request(Connection& connection, const Order& order) 
 // An order that is refused does not fail the others.
 [[gnu::flatten]] void RequestHandler::handle_request(Connection& connection,
                                                      const OrderBatch& record) {
+  if (!lane_->needs_orders()) return;
   if (connection.proved_slots.size() >= kMinPrefetchedSlotCount) prefetch_slots(record.orders);
   consensus::ReceivedBatch batch{
       {connection.id.bits, static_cast<std::uint32_t>(connection.id.get_table_index()), 0, now_},

@@ -86,7 +86,7 @@ MaintenanceStage::MaintenanceStage(protocol::ReplicaId id, std::uint64_t checkpo
 
 std::size_t MaintenanceStage::run_pass(MonotonicTime now) {
   if (now >= next_poll_time_) {
-    const bool is_current = follow_log(now);
+    const bool is_idle = follow_log(now);
     // The segments that a backfill adds need their certificates.
     if (!storage_->is_backfilling()) {
       checkpointer_.forget_trimmed_checkpoints(
@@ -94,12 +94,13 @@ std::size_t MaintenanceStage::run_pass(MonotonicTime now) {
     }
     checkpointer_.run_timers(now);
     const consensus::Status status = shared_status_->get_core_status(now);
-    transfer_.set_log_size(checkpointer_.get_table().get_log_size());
+    transfer_.set_log_size(
+        std::max(checkpointer_.get_table().get_log_size(), status.fetch.committed_byte_count));
     // A checkpointer that replays the local log needs nothing that the peers have trimmed.
-    if (is_current) {
-      transfer_.run_timers(now, checkpointer_.get_next_batch_number(), status.fetch);
-    } else if (status.committed.position.batch_number >= checkpointer_.get_next_batch_number()) {
+    if (status.committed.position.batch_number >= checkpointer_.get_next_batch_number()) {
       transfer_.run_timers(now, status.committed.position.batch_number + 1, status.fetch);
+    } else if (is_idle) {
+      transfer_.run_timers(now, checkpointer_.get_next_batch_number(), status.fetch);
     }
     channels_->registry.publish_order_progress(checkpointer_.get_table());
     const protocol::SessionTable& table = checkpointer_.get_table();
@@ -148,6 +149,11 @@ std::size_t MaintenanceStage::handle_object_responses(PeerChannel& channel) {
 }
 
 bool MaintenanceStage::follow_log(MonotonicTime now) {
+  // The download shares this thread, and its window shrinks whenever its responses wait.
+  if (transfer_.is_replacing_log()) {
+    next_poll_time_ = now + kBusyPollInterval;
+    return true;
+  }
   std::size_t byte_count = 0;
   while (byte_count < kBytesPerPass) {
     ByteSpan records =

@@ -60,7 +60,7 @@ class MaintenanceStage final : public Stage {
   bool should_defer_backfill(const consensus::Status& status, MonotonicTime now);
   std::size_t handle_requests(PeerChannel& channel);
   std::size_t handle_object_responses(PeerChannel& channel);
-  // Returns false if further committed batches wait for the checkpointer.
+  // Returns false if the checkpointer needs another call at once.
   bool follow_log(MonotonicTime now);
 
   storage::ReplicaStorage* storage_;

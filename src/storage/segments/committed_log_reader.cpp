@@ -29,7 +29,8 @@ CommittedLogReader::CommittedLogReader(BufferMemory memory, const BufferCursors&
 ByteSpan CommittedLogReader::read_batches(std::uint64_t first_batch_number,
                                           std::uint64_t last_batch_number, std::size_t max_bytes) {
   const LogTarget target{.batch_number = first_batch_number};
-  if (find_in_buffer(target) != nullptr) {
+  // A search of the buffer can pass thousands of entries, only to find their blocks overwritten.
+  if (!segment_cursor_.is_in_block(target) && find_in_buffer(target) != nullptr) {
     const ByteSpan records = copy_buffered_batches(last_batch_number, max_bytes);
     if (!records.empty() || !buffer_cursor_.is_overrun()) return records;
   }

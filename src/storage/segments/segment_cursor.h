@@ -22,6 +22,9 @@ class SegmentCursor {
   // They are valid until the next call.
   ByteSpan find_records(LogTarget target);
 
+  // Whether find_records() would read nothing from the disk.
+  [[nodiscard]] bool is_in_block(LogTarget target) const;
+
   // Closes the file, whose space is not freed by trimming while it is open.
   void release_segment() {
     block_.reset();
@@ -35,7 +38,6 @@ class SegmentCursor {
   }
 
  private:
-  [[nodiscard]] bool is_in_block(LogTarget target) const;
   void load_block(LogTarget target);
 
   const SegmentCatalog* catalog_;

@@ -83,11 +83,13 @@ bool ReplicaProcess::LaneThread::is_attached(Address client, SessionSlot slot) c
 }
 
 void ReplicaProcess::LaneThread::handle_request(Address client, const Order& order) {
+  if (order.type == EntryType::kOrder && !lane_.needs_orders()) return;
   if (is_attached(client, get_slot(order.session)))
     lane_.handle_order(order, compute_order_digest(order));
 }
 
 void ReplicaProcess::LaneThread::handle_request(Address client, const OrderBatch& batch) {
+  if (!lane_.needs_orders()) return;
   consensus::ReceivedBatch received{{batches_.size() + 1, client.index, 0, process_.get_time()},
                                     batch};
   Order order;

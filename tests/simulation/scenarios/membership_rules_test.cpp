@@ -251,6 +251,25 @@ TEST_P(MembershipRules, ReplicaThatOneFirmOfFourSkipsIsReadmittedAfterHalfAProba
   EXPECT_FALSE(keeps_view(200ms));
 }
 
+TEST_P(MembershipRules, TimeFarBehindDoesNotCountTowardsReadmissionWithoutOrders) {
+  parameters_.settings.max_probation = 400ms;
+  parameters_.order_interval = 100us;
+  parameters_.settings.lane_count = 1;
+  start_cluster();
+  start_load();
+  exclude_third_replica();
+  get_network().block_link(cluster_->clients[0].get_address(), make_address(kThird));
+  drop_messages<FetchResponse>([](const Envelope&, const FetchResponse&) { return true; });
+  const std::size_t entry_count = count_entries();
+  wait_until("the replica is far behind", [&] { return count_entries() > entry_count + 25'000; });
+  get_replica(kThird).resume_process();
+  EXPECT_TRUE(keeps_view(250ms));
+  get_network().set_filter([](const Envelope&) { return true; });
+  wait_until("the replica has caught up", [&] { return get_status(kThird).lag_batch_count < 100; });
+  EXPECT_TRUE(keeps_view(100ms));
+  wait_for_full_view();
+}
+
 TEST_P(MembershipRules, ReplicaIsReadmittedOnlyAfterItHasKeptUpForTheMinimumProbation) {
   parameters_.settings.min_probation = 50ms;
   start_cluster();

@@ -176,6 +176,20 @@ TEST_F(CheckpointTransferTest, TwoOffersNeedNoTimeout) {
   EXPECT_EQ(get_node(kCorrect).holds.back(), 101U);
 }
 
+// The checkpointer pauses while this is true.
+TEST_F(CheckpointTransferTest, OnePeerCannotMakeAReplicaReplaceItsLog) {
+  filter = [](const Envelope& envelope) {
+    return fetch::unwrap_peer_message(envelope.bytes).empty();
+  };
+  get_node(kFaulty).trim_log(5000);
+  run_ticks(3 * kSettings.timeout_tick_count);
+  ASSERT_FALSE(get_node(kFetcher).fetcher.is_idle());
+  EXPECT_FALSE(get_node(kFetcher).transfer.is_replacing_log());
+  get_node(kCorrect).trim_log(5000);
+  run_ticks(2);
+  EXPECT_TRUE(get_node(kFetcher).transfer.is_replacing_log());
+}
+
 class LongLogTest : public CheckpointTransferTest {
  protected:
   // The peer retains its whole log.

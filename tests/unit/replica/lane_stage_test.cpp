@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include "consensus/shared/lane_messages.h"
 #include "link/handshake/connector.h"
 #include "link/handshake/listener.h"
 #include "replica/services/verifier_stage.h"
@@ -195,6 +196,27 @@ TEST_F(LaneStageTest, PassesOnlyOrdersOfAttachedSlots) {
   send_request(*link, make_order(kSlot, 5));
   EXPECT_THAT(take_sequences(), ElementsAre(2));
   EXPECT_EQ(shared_status_.get_drop_count(FirmId{1}, DropReason::kUnattached), 4U);
+}
+
+// Its commits would refund none of them, so they would exceed the limit and pause the link.
+TEST_F(LaneStageTest, ReplicaThatIsFarBehindSkipsOrdersAndChargesNothing) {
+  const auto set_far_behind = [this](bool is_far_behind) {
+    lane_->handle_core_message(encode_message<consensus::LaneInput>(
+        consensus::CoreState{.is_far_behind = is_far_behind}, buffer_));
+  };
+  const auto link = connect_firm(1);
+  send_request(*link, Attach{kSlot});
+  set_far_behind(true);
+  std::uint64_t sequence = 1;
+  for (; sequence < 10'000; sequence += 2) {
+    send_request(*link, make_order(kSlot, sequence));
+    send_batch(*link, {make_order(kSlot, sequence + 1)});
+    ASSERT_THAT(take_sequences(), IsEmpty());
+  }
+  set_far_behind(false);
+  send_request(*link, make_order(kSlot, sequence));
+  EXPECT_THAT(take_sequences(), ElementsAre(sequence));
+  EXPECT_EQ(shared_status_.get_drop_count(FirmId{1}, DropReason::kRateLimited), 0U);
 }
 
 TEST_F(LaneStageTest, AttachesAnotherFirmsSlotOnlyWithItsSignatureForThisLink) {
