@@ -245,8 +245,9 @@ Inspection inspect_replica(const Options& options, const SegmentCatalog& catalog
                                 get_checkpoint_directory(options.data_directory).string());
   }
   Inspection inspection{.log_start = catalog.get_log_start(),
-                        .checkpoint_table = checkpoint_table,
-                        .table = std::move(checkpoint_table)};
+                        .checkpoint_table = std::move(checkpoint_table),
+                        .table = SessionTable(0)};
+  inspection.table = inspection.checkpoint_table;
   inspect_disk_state(options, inspection);
   select_buffer_or_record(options, inspection);
   check_segment_clusters(options, catalog,
