@@ -43,12 +43,14 @@ DatagramPath::DatagramPath(DatagramDestination destination, const Options& optio
       window_(outbound_slot_count_, choose_probe_delays(has_small_rings_)),
       max_window_slots_(choose_max_window(*destination.socket, inbound)),
       writer_(std::move(destination), options.send_secret, outbound_ring),
-      sender_(options.sender) {
+      sender_(options.sender),
+      shared_queue_(options.shared_queue) {
   if (sender_) sender_->add_writer(writer_);
 }
 
 DatagramPath::~DatagramPath() {
   if (sender_) sender_->remove_writer(writer_);
+  if (shared_queue_ != nullptr) shared_queue_->remove_writer(writer_);
   queue_->remove_source(*this);
   queue_->get_bundles().remove_writer(writer_);
 }
@@ -171,9 +173,10 @@ void DatagramPath::post_request() {
 // A sender thread could read slots while the writer overwrites them, if the backlog is that long.
 void DatagramPath::send_request() {
   const std::uint64_t backlog = window_.get_written_end() - window_.get_unacknowledged().begin;
-  if (sender_ && backlog <= outbound_slot_count_ / 2 &&
-      sender_->delegate_request(decode_time(request_.send_time), sender_lease_end_)) {
-    return;
+  if (backlog <= outbound_slot_count_ / 2) {
+    const MonotonicTime now = decode_time(request_.send_time);
+    if (sender_ && sender_->delegate_request(now, sender_lease_end_)) return;
+    if (shared_queue_ != nullptr && shared_queue_->delegate_request(writer_, now)) return;
   }
   queue_->get_bundles().serve_bundle_of(writer_);
 }

@@ -21,6 +21,8 @@ class DatagramPath final : private OutputQueue::Source {
     bool has_small_rings = false;
     // Null if the link's thread always sends.
     std::shared_ptr<SenderThread> sender{};
+    // Instead of `sender`, for one of hundreds of links.
+    SharedSendQueue* shared_queue = nullptr;
   };
 
   // `inbound` and `queue` must outlive the path. Throws std::system_error.
@@ -102,6 +104,7 @@ class DatagramPath final : private OutputQueue::Source {
   DatagramWriter writer_;
   std::shared_ptr<SenderThread> sender_;
   MonotonicTime sender_lease_end_;
+  SharedSendQueue* shared_queue_;
 };
 
 }  // namespace slotlog::link

@@ -148,7 +148,10 @@ void NetworkLink::open_datagram_path() {
       DatagramPath::Options{.send_secret = export_datagram_secret(stream_, is_acceptor),
                             .receive_secret = export_datagram_secret(stream_, !is_acceptor),
                             .has_small_rings = has_small_rings_,
-                            .sender = choose_sender_thread()},
+                            .sender = choose_sender_thread(),
+                            .shared_queue = is_acceptor && has_small_rings_
+                                                ? &get_process_service<SharedSendQueue>()
+                                                : nullptr},
       get_send_ring_memory(), inbound_, get_poller()->get_datagram_poller().get_output_queue());
   // A lane is too busy to forward firms' packets without delaying them more than a bundle saves.
   if (options_.accepts_bundles && get_peer().role == Role::kReplica) offer_bundling();
@@ -167,7 +170,7 @@ void NetworkLink::close_datagram_path() {
 
 std::shared_ptr<SenderThread> NetworkLink::choose_sender_thread() const {
   const std::size_t max_count = options_.max_sender_threads;
-  // A lane's responses gain nothing from one (journal/datagram-transport.md).
+  // A lane's responses do not justify a core of their own (journal/separate-clients.md).
   if (max_count == 0 || get_traffic_class(get_peer().role) == TrafficClass::kFirms) return nullptr;
   // A process may hold hundreds of single firms' clients, which three threads could not serve.
   SenderThreadSet& threads = has_small_rings_

@@ -1,5 +1,7 @@
 #include "link/net/sender_thread.h"
 
+#include "link/os/background_thread.h"
+
 namespace slotlog::link {
 namespace {
 
@@ -9,7 +11,8 @@ std::atomic<std::size_t> sender_count = 0;
 }  // namespace
 
 SenderThread::SenderThread(std::size_t max_active_count)
-    : max_active_count_(max_active_count),
+    : shared_queue_(&get_process_service<SharedSendQueue>()),
+      max_active_count_(max_active_count),
       thread_("link-sender", *this, {&active_sender_count, max_active_count}) {
   ++sender_count;
 }
@@ -47,7 +50,8 @@ bool SenderThread::delegate_request(MonotonicTime now, MonotonicTime& lease_end)
 bool SenderThread::run_task() {
   if (waiter_count_.load(std::memory_order_relaxed) > 0) return false;
   const std::lock_guard lock(mutex_);
-  return bundles_.serve_next_bundle();
+  return bundles_.serve_next_bundle() ||
+         shared_queue_->serve_request(thread_.get_lease_end(), shared_queue_index_);
 }
 
 std::shared_ptr<SenderThread> SenderThreadSet::get_thread(std::uint32_t node_id,

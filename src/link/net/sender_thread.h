@@ -5,6 +5,7 @@
 
 #include "link/net/bundle_set.h"
 #include "link/net/helper_thread.h"
+#include "link/net/shared_send_queue.h"
 
 namespace slotlog::link {
 
@@ -24,7 +25,8 @@ class SenderThread final : private HelperThread::Task {
   // Call after posting a request. Returns false if the caller must serve it. `lease_end` is the
   // caller's copy of HelperThread::get_lease_end().
   [[nodiscard]] bool delegate_request(MonotonicTime now, MonotonicTime& lease_end);
-  // Serves the next bundle or lone writer that has a request. Returns false if none has.
+  // Serves the next bundle or lone writer that has a request, or else one of the process's
+  // SharedSendQueue. Returns false if there is none.
   bool run_task() override;
 
  private:
@@ -34,6 +36,8 @@ class SenderThread final : private HelperThread::Task {
   std::atomic<int> waiter_count_ = 0;
   std::mutex mutex_;
   BundleSet bundles_;
+  SharedSendQueue* shared_queue_;
+  std::size_t shared_queue_index_ = 0;
   std::size_t max_active_count_;
   HelperThread thread_;
 };
