@@ -199,14 +199,23 @@ std::size_t Client::Implementation::run_pass(MonotonicTime now) {
     read_backlogs(pause, now);
     work_count += context_.outcomes.size();
   }
-  if (!context_.shares_poller) context_.poller.poll_network();
-  work_count += poll_busy_groups(now);
+  if (needs_input(now)) {
+    if (!context_.shares_poller) context_.poller.poll_network();
+    work_count += poll_busy_groups(now);
+  }
   if (now >= next_maintenance_time_) work_count += maintain_due_groups(now);
   for (const SessionHandle handle : context_.colliding_sessions) try_next_number(handle);
   context_.colliding_sessions.clear();
   update_availability(now);
   if (!context_.uses_shared_memory) update_congestion_window(now);
   return work_count + context_.status_change_count;
+}
+
+// A quiet firm's batch waits for milliseconds, in which the system calls would find only reports.
+bool Client::Implementation::needs_input(MonotonicTime now) const {
+  return polled_groups_.empty() || now >= next_maintenance_time_ ||
+         context_.poller.watches_descriptor() ||
+         !std::ranges::all_of(polled_groups_, &LinkGroup::is_only_deferring);
 }
 
 void Client::Implementation::reserve_outcomes() {

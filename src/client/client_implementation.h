@@ -64,6 +64,7 @@ class Client::Implementation {
   client::LinkGroup& choose_group(const link::Credentials& credentials, bool shares_links);
   void schedule_polling(client::LinkGroup& group);
 
+  [[nodiscard]] bool needs_input(MonotonicTime now) const;
   void reserve_outcomes();
   void read_backlogs(Duration pause, MonotonicTime now);
   std::size_t poll_busy_groups(MonotonicTime now);

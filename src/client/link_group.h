@@ -68,6 +68,11 @@ class LinkGroup final : private MultiplexerEnvironment {
   // Whether every pass should poll the group: it has outstanding orders or is attaching, opening or
   // closing a session. Other groups are read only by maintain_group().
   [[nodiscard]] bool is_busy() const { return outstanding_count_ > 0 || is_in_transition_; }
+  // Whether all of its outstanding orders are in a deferred batch, so that it awaits no response.
+  [[nodiscard]] bool is_only_deferring() const {
+    return !is_in_transition_ && outstanding_count_ > 0 &&
+           outstanding_count_ == multiplexer_.get_unsent_count();
+  }
   void begin_transition() { is_in_transition_ = true; }
   // Whether the Client's list of polled groups holds this one. Returns the previous value.
   bool exchange_is_polled(bool is_polled) { return std::exchange(is_polled_, is_polled); }

@@ -43,6 +43,7 @@ class Poller {
   // Ends a sleep, and makes take_descriptor_event() true, while `descriptor` is readable. Throws
   // std::system_error.
   void watch_descriptor(int descriptor);
+  [[nodiscard]] bool watches_descriptor() const { return watches_descriptor_; }
   // Whether a watched descriptor was found readable since the last call.
   bool take_descriptor_event() { return std::exchange(has_descriptor_event_, false); }
 
