@@ -28,7 +28,8 @@ bool EarlyAcknowledger::acknowledge_batch(const HeldBatch& batch, LogIndex first
 void EarlyAcknowledger::record_commit(LogIndex index, Duration commit_latency) {
   committed_.index = index;
   if (orders_.empty()) return;
-  commits_.push_back({index, context_.get_time() + commit_latency});
+  commits_.push_back({index, context_.get_time() + commit_latency +
+                                 context_.environment.get_confirmation_delay()});
 }
 
 void EarlyAcknowledger::send_due_messages() {

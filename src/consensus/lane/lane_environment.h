@@ -56,7 +56,10 @@ class LaneEnvironment {
   }
   // False while a CommittedThrough for each link would cost more than prepared acknowledgments
   // save.
-  [[nodiscard]] virtual bool has_few_links() const { return true; }
+  [[nodiscard]] virtual bool allows_prepared_acknowledgments() const { return true; }
+  // How much longer than the commit latency a CommittedThrough waits for a later acknowledgment to
+  // carry it.
+  [[nodiscard]] virtual Duration get_confirmation_delay() const { return {}; }
 
   // A block waits for an order of `slot`, so its link should be read before the others. Returns
   // whether that link has unread input.

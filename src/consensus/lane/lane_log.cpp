@@ -106,8 +106,8 @@ LogIndex LaneLog::visit_indexed_entries(std::size_t offset, std::size_t count, L
 [[gnu::flatten]] void LaneLog::prepare_blocks(const PrepareBlocks& input) {
   const std::size_t entry_count = count_entries(prepared_block_count_, input.block_count);
   visit_indexed_entries(
-      prepared_entry_count_, context_.environment.has_few_links() ? entry_count : 0,
-      input.first_index,
+      prepared_entry_count_,
+      context_.environment.allows_prepared_acknowledgments() ? entry_count : 0, input.first_index,
       [this](Entry& entry, LogIndex index) { acknowledge_prepared(entry, index); });
   prepared_block_count_ += input.block_count;
   prepared_entry_count_ += entry_count;

@@ -26,6 +26,7 @@ Connection& ConnectionTable::add_connection(LinkLease link) {
   connection.firm = protocol::FirmId{link->get_peer().id};
   connection.link = std::move(link);
   connection.has_costly_flush = connection.link->has_costly_flush();
+  costly_link_count_ += connection.has_costly_flush;
   if (connection.has_costly_flush) add_bundle(connection);
   connection.position = connections_.size();
   watches_.push_back(connection.link->get_watch());
@@ -38,6 +39,7 @@ void ConnectionTable::remove_connection(std::size_t position) {
   Connection& connection = *connections_[position];
   std::erase(unflushed_, &connection);
   free_indexes_.push_back(connection.id.get_table_index());
+  costly_link_count_ -= connection.has_costly_flush;
   connection = Connection();
   watches_[position] = watches_.back();
   watches_.pop_back();

@@ -81,6 +81,8 @@ class ConnectionTable {
   // Both are dense and have the same order. Whoever reads a link renews its watch.
   [[nodiscard]] std::span<ring::Watch> get_watches() { return watches_; }
   [[nodiscard]] std::span<Connection* const> get_connections() const { return connections_; }
+  // Of the connections with `has_costly_flush`.
+  [[nodiscard]] std::size_t get_costly_link_count() const { return costly_link_count_; }
 
   template <class Response>
   void send_response(Connection& connection, const Response& response) {
@@ -123,6 +125,7 @@ class ConnectionTable {
   std::vector<std::size_t> free_indexes_;
   std::vector<ring::Watch> watches_;
   std::vector<Connection*> connections_;
+  std::size_t costly_link_count_ = 0;
   // In the order of their oldest unflushed responses.
   std::vector<Connection*> unflushed_;
   ByteVector buffer_;

@@ -4,6 +4,12 @@ namespace slotlog::replica {
 
 using namespace protocol;
 
+namespace {
+
+constexpr std::size_t kMaxBusyLinkCount = 16;
+
+}  // namespace
+
 LaneRouter::LaneRouter(LaneId lane, Channels& channels, NodeLinks& peer_links,
                        ConnectionTable& connections, CreditController& credits,
                        LatencySampler& latency_sampler)
@@ -103,9 +109,14 @@ Duration LaneRouter::get_queue_delay(SessionSlot slot) const {
 }
 
 // With many links, most are quiet, and nearly every order would take a second packet.
-bool LaneRouter::has_few_links() const {
-  constexpr std::size_t kMaxLinkCount = 16;
-  return connections_->get_connections().size() <= kMaxLinkCount;
+bool LaneRouter::allows_prepared_acknowledgments() const {
+  return connections_->get_costly_link_count() <= kMaxBusyLinkCount;
+}
+
+// On shared memory a second record is cheap enough if only the quiet links need one.
+Duration LaneRouter::get_confirmation_delay() const {
+  using namespace std::chrono_literals;
+  return connections_->get_connections().size() <= kMaxBusyLinkCount ? 0us : 100us;
 }
 
 bool LaneRouter::request_orders(SessionSlot slot) {

@@ -34,7 +34,8 @@ class LaneRouter final : public consensus::LaneEnvironment {
                               protocol::LogIndex required_index) override;
   void send_session_state(const protocol::SessionState& state) override;
   [[nodiscard]] Duration get_queue_delay(protocol::SessionSlot slot) const override;
-  [[nodiscard]] bool has_few_links() const override;
+  [[nodiscard]] bool allows_prepared_acknowledgments() const override;
+  [[nodiscard]] Duration get_confirmation_delay() const override;
   [[nodiscard]] bool has_link(protocol::SessionSlot slot) const override {
     return find_owner(slot) != nullptr;
   }

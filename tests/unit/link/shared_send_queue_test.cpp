@@ -24,8 +24,9 @@ class SharedSendQueueTest : public testing::Test {
 
   // The writer has a request.
   DatagramWriter& add_writer() {
-    DatagramWriter& writer = writers_.emplace_back(
-        DatagramDestination{.socket = socket_, .max_datagram_bytes = 1452}, crypto::Digest{}, ring_);
+    DatagramWriter& writer =
+        writers_.emplace_back(DatagramDestination{.socket = socket_, .max_datagram_bytes = 1452},
+                              crypto::Digest{}, ring_);
     writer.post_request({.end = 1});
     return writer;
   }

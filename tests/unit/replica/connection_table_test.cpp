@@ -81,6 +81,15 @@ TEST_F(ConnectionTableTest, QuietNetworkFirmsTakeTurnsAndDelayNoOtherLink) {
   EXPECT_FALSE(table.has_unflushed_responses());
 }
 
+TEST_F(ConnectionTableTest, CountsTheNetworkLinksThatRemain) {
+  for (const bool is_network : {true, false, true}) add_firm(is_network, 0);
+  EXPECT_EQ(table.get_costly_link_count(), 2);
+  table.remove_connection(1);
+  EXPECT_EQ(table.get_costly_link_count(), 2);
+  table.remove_connection(0);
+  EXPECT_EQ(table.get_costly_link_count(), 1);
+}
+
 TEST_F(ConnectionTableTest, IdleNetworkLinkGetsEveryTenthUnchangedReport) {
   add_firm(/*is_network=*/true, 0);
   add_firm(/*is_network=*/false, 0);

@@ -525,6 +525,16 @@ TEST_F(LaneStageTest, ReadsOtherLinksBeforeMoreOfAFlood) {
   EXPECT_LE(std::ranges::find(sequences, kFloodCount + 1) - sequences.begin(), kFloodCount / 4);
 }
 
+TEST_F(LaneStageTest, ManySharedMemoryLinksKeepPreparedAcknowledgmentsAndDelayConfirmations) {
+  std::vector<std::unique_ptr<link::Link>> links;
+  for (std::uint32_t count = 1; count <= 17; ++count) {
+    links.push_back(connect_firm(count % kFirmCount));
+    run_until_idle();
+    EXPECT_TRUE(environment_->allows_prepared_acknowledgments());
+    EXPECT_EQ(environment_->get_confirmation_delay(), count <= 16 ? 0us : 100us);
+  }
+}
+
 TEST_F(LaneStageTest, ReportsLivenessToEveryLinkWhenPassesAreLong) {
   std::vector<std::unique_ptr<link::Link>> links(12);
   for (auto& link : links) link = connect_firm(1);

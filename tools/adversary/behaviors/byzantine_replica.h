@@ -130,7 +130,12 @@ class InterceptedLaneEnvironment : public consensus::LaneEnvironment, private Ou
     protocol::SessionState result = state;
     if (interceptor_.filter_session_state(result)) target_.send_session_state(result);
   }
-  [[nodiscard]] bool has_few_links() const override { return target_.has_few_links(); }
+  [[nodiscard]] bool allows_prepared_acknowledgments() const override {
+    return target_.allows_prepared_acknowledgments();
+  }
+  [[nodiscard]] Duration get_confirmation_delay() const override {
+    return target_.get_confirmation_delay();
+  }
   [[nodiscard]] bool has_link(protocol::SessionSlot slot) const override {
     return target_.has_link(slot);
   }
