@@ -30,9 +30,11 @@ constexpr double kTargetRatePerMultiLaneThread = 25'000;
 // With a connection per session, nearly every order costs three sends and three receives.
 constexpr double kTargetRatePerUnsharedNetworkThread = 10'000;
 // The replicas of a local cluster need the other cores.
-constexpr std::size_t kCoresPerThread = 3;
+constexpr double kCoresPerThread = 3;
 // Threads with shared connections keep the replicas' lanes and sender threads busy too.
-constexpr std::size_t kCoresPerNetworkThread = 5;
+constexpr double kCoresPerNetworkThread = 5;
+// A batch costs a separate client about as much as all three replicas together.
+constexpr double kCoresPerUnsharedNetworkThread = 2.4;
 
 bool shares_links(const GeneratorOptions& options) {
   return !options.client.uses_connection_per_session && !options.has_client_per_firm;
@@ -63,12 +65,16 @@ double estimate_thread_demand(const GeneratorOptions& options, const Workload& w
                    std::min(lane_count, workload.peak_rate / kTargetRatePerMultiLaneThread)});
 }
 
+double get_cores_per_thread(const GeneratorOptions& options) {
+  if (!options.uses_network) return kCoresPerThread;
+  return shares_links(options) ? kCoresPerNetworkThread : kCoresPerUnsharedNetworkThread;
+}
+
 std::size_t choose_thread_count(const BenchmarkOptions& options, const Workload& workload) {
   const double demand = estimate_thread_demand(options.generator, workload,
                                                options.lane_count * options.partition_count);
-  const std::size_t max_count =
-      count_available_cores() /
-      (shares_connections(options.generator) ? kCoresPerNetworkThread : kCoresPerThread);
+  const auto max_count = static_cast<std::size_t>(static_cast<double>(count_available_cores()) /
+                                                  get_cores_per_thread(options.generator));
   const std::size_t count = options.thread_count.value_or(
       std::min(static_cast<std::size_t>(std::ceil(demand)), max_count));
   return std::clamp<std::size_t>(count, 1, workload.firms.size());
