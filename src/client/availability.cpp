@@ -23,12 +23,10 @@ void Availability::record_outage(protocol::ReplicaId replica, bool is_recovering
   };
   Replica& sender = replicas_[replica];
   if (!std::exchange(sender.has_reported_outage, true)) sender.suspicion_time = now;
-  sender.note_evidence(now);
   sender.is_down |= is_confirmed(sender);
   if (is_recovering) return;
   for (Replica& state : replicas_.values) {
     state.suspicion_time = std::min(state.suspicion_time, now);
-    state.note_evidence(now);
   }
   if (std::ranges::all_of(replicas_.values, is_confirmed)) {
     for (Replica& state : replicas_.values) state.is_down = true;

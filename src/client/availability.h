@@ -42,8 +42,7 @@ class Availability {
   void record_report(protocol::ReplicaId replica, const protocol::Liveness& liveness,
                      MonotonicTime now);
   void record_closed_link(protocol::ReplicaId replica) {
-    Replica& state = replicas_[replica];
-    if (!std::exchange(state.has_closed_link, true)) state.note_evidence(pass_time_);
+    replicas_[replica].has_closed_link = true;
   }
 
   // Call at the start of each pass. Silence while the client itself was paused says nothing about
@@ -56,7 +55,7 @@ class Availability {
   [[nodiscard]] bool is_live(protocol::ReplicaId replica, MonotonicTime now) const {
     const Replica& state = replicas_[replica];
     return now < state.live_time + timeout_ &&
-           (!(state.has_closed_link || state.is_down) || now < get_grace_end(state));
+           (!(state.has_closed_link || state.is_down) || now < state.active_time + grace_period_);
   }
   // Whether the replica's latest report was neither a live view nor a view change.
   [[nodiscard]] bool has_reported_outage(protocol::ReplicaId replica) const {
@@ -80,8 +79,6 @@ class Availability {
     MonotonicTime active_time = MonotonicTime::min();
     // The first outage report of any replica after `active_time`.
     MonotonicTime suspicion_time = MonotonicTime::max();
-    // The link's close or that report, whichever was first.
-    MonotonicTime evidence_time = MonotonicTime::max();
     // Outage reports after `active_time` have confirmed the suspicion.
     bool is_down = false;
     bool has_closed_link = false;
@@ -89,16 +86,10 @@ class Availability {
 
     void record_activity(MonotonicTime now) {
       active_time = std::max(active_time, now);
-      suspicion_time = evidence_time = MonotonicTime::max();
+      suspicion_time = MonotonicTime::max();
       is_down = has_closed_link = has_reported_outage = false;
     }
-    void note_evidence(MonotonicTime time) { evidence_time = std::min(evidence_time, time); }
   };
-
-  // An idle network link has had no report for up to 200 ms when the evidence arrives.
-  [[nodiscard]] MonotonicTime get_grace_end(const Replica& state) const {
-    return std::max(state.active_time, state.evidence_time - grace_period_ / 4) + grace_period_;
-  }
 
   void record_outage(protocol::ReplicaId replica, bool is_recovering, MonotonicTime now);
   Duration omit_pause(MonotonicTime previous_time, MonotonicTime now);

@@ -75,7 +75,7 @@ def count_view_changes(cluster: Cluster) -> int:
     pytest.param(NODE_HOSTS, 20, False, id="replicas_20-client_per_firm"),
     pytest.param(NODE_HOSTS, 4, True, id="replicas_4-one_client"),
     pytest.param(NODE_HOSTS, 4, False, id="replicas_4-client_per_firm",
-                 marks=pytest.mark.xfail(reason="the links' own packets fill the path",
+                 marks=pytest.mark.xfail(reason="liveness reports fill the links",
                                          raises=TimeoutError, strict=True))])
 def test_saturated_links_cause_only_back_pressure(
         cluster: Cluster, network: Network, tmp_path: Path, hosts: tuple[int, ...],

@@ -57,26 +57,6 @@ void ConnectionTable::finish_run() {
   if (run_owner_ != nullptr) run_.flush_messages(*std::exchange(run_owner_, nullptr)->link);
 }
 
-void ConnectionTable::set_report(const protocol::Liveness& report) {
-  is_report_urgent_ = !report.is_live || !report_.is_live || report.leader != report_.leader;
-  report_ = report;
-}
-
-void ConnectionTable::report_liveness(Connection& connection) {
-  const bool is_newly_synced = connection.unsynced_index != protocol::LogIndex{} &&
-                               connection.unsynced_index <= report_.durable_index;
-  if (!connection.has_costly_flush || is_report_urgent_ || is_newly_synced ||
-      ++connection.unreported_round_count == kMaxUnreportedRoundCount) {
-    send_report(connection);
-  }
-}
-
-void ConnectionTable::send_report(Connection& connection) {
-  connection.unreported_round_count = 0;
-  if (connection.unsynced_index <= report_.durable_index) connection.unsynced_index = {};
-  send_response(connection, report_);
-}
-
 void ConnectionTable::flush_responses() {
   finish_run();
   std::size_t costly_count = 0;
@@ -85,7 +65,6 @@ void ConnectionTable::flush_responses() {
         ++costly_count > kMaxCostlyFlushCount) {
       return false;
     }
-    if (connection->unreported_round_count != 0) send_report(*connection);
     connection->unflushed_count = 0;
     if (connection->bundle) connection->bundle->flush_messages(*connection->link);
     if (before_flush_) before_flush_(*connection->link);

@@ -22,11 +22,7 @@ struct Connection {
   bool has_costly_flush = false;
   // Whether the link has proved another firm's key too.
   bool has_other_firms = false;
-  // The rounds of ConnectionTable::report_liveness() since the link's latest report.
-  std::uint8_t unreported_round_count = 0;
   std::uint32_t unflushed_count = 0;
-  // The last entry that the link has an acknowledgment of. 0 once a report has shown it on disk.
-  protocol::LogIndex unsynced_index{};
   // The latest one sent on the link, alone or in an acknowledgment.
   protocol::CommittedThrough committed_through;
   // The link is not read before this time.
@@ -94,18 +90,6 @@ class ConnectionTable {
     (connection.bundle ? *connection.bundle : run_).send_message(message, *connection.link);
     if (connection.unflushed_count++ == 0) unflushed_.push_back(&connection);
   }
-  // Begins a round of report_liveness() calls, one for each connection.
-  void set_report(const protocol::Liveness& report);
-  // For the reports from now on.
-  void set_grant(std::uint32_t credit, std::uint16_t batch_cost_us) {
-    report_.credit = credit;
-    report_.batch_cost_us = batch_cost_us;
-  }
-  // A network link gets a report that holds no news with its next responses, or after
-  // kMaxUnreportedRoundCount rounds.
-  void report_liveness(Connection& connection);
-  static constexpr std::uint8_t kMaxUnreportedRoundCount = 10;
-
   // May leave some links for later calls.
   void flush_responses();
   [[nodiscard]] bool has_unflushed_responses() const { return !unflushed_.empty(); }
@@ -116,7 +100,6 @@ class ConnectionTable {
 
  private:
   void finish_run();
-  void send_report(Connection& connection);
 
   std::size_t lane_index_;
   LinkHook before_flush_;
@@ -132,9 +115,6 @@ class ConnectionTable {
   // Consecutive responses to a connection without a bundle of its own.
   Connection* run_owner_ = nullptr;
   protocol::ClientMessageBundle run_;
-  protocol::Liveness report_;
-  // Whether `report_` is not live, or differs from its predecessor in that or in the leader.
-  bool is_report_urgent_ = true;
 };
 
 }  // namespace slotlog::replica

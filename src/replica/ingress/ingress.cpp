@@ -167,15 +167,13 @@ void Ingress::continue_liveness_round() {
   if (unvisited_count_ == 0 && (liveness != published_liveness_ || now_ >= next_round_time_)) {
     published_liveness_ = liveness;
     // After a stall of the whole host, the ordering thread has until the next round to run again.
-    Liveness report = shared_status_->is_ordering_stalled(std::min(now_, next_round_time_))
-                          ? Liveness{.is_recovering = liveness.is_recovering}
-                          : liveness;
-    report.durable_index = shared_status_->get_durable_index();
-    connections_->set_report(report);
+    reported_liveness_ = shared_status_->is_ordering_stalled(std::min(now_, next_round_time_))
+                             ? Liveness{.is_recovering = liveness.is_recovering}
+                             : liveness;
+    reported_liveness_.durable_index = shared_status_->get_durable_index();
     next_round_time_ = now_ + kLivenessInterval;
     unvisited_count_ = connections_->get_connections().size();
   }
-  connections_->set_grant(credits_->get_credit(), credits_->get_batch_cost().get_cost_us());
   visit_due_connections();
   const bool is_round_due = unvisited_count_ != 0 || liveness != published_liveness_;
   maintenance_time_ = connections_->get_connections().empty() ? MonotonicTime::max()
@@ -220,7 +218,9 @@ void Ingress::visit_connection(std::size_t position) {
     return;
   }
   handler_.review_slots(connection);
-  connections_->report_liveness(connection);
+  reported_liveness_.credit = credits_->get_credit();
+  reported_liveness_.batch_cost_us = credits_->get_batch_cost().get_cost_us();
+  connections_->send_response(connection, reported_liveness_);
 }
 
 }  // namespace slotlog::replica

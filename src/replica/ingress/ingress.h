@@ -51,6 +51,7 @@ class Ingress {
 
   // A liveness round visits every connection, a few in each pass, from the last to the first.
   protocol::Liveness published_liveness_;
+  protocol::Liveness reported_liveness_;
   MonotonicTime next_round_time_{};
   std::size_t unvisited_count_ = 0;
 };

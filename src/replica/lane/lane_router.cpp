@@ -58,8 +58,6 @@ bool LaneRouter::send_batch_acknowledgment(const consensus::BatchSource& source,
   connections_->send_response(*connection, response);
   // A link is flushed out of turn for the number of its orders, not of their batches.
   connection->unflushed_count += source.order_count - 1;
-  connection->unsynced_index =
-      LogIndex{get_value(acknowledgment.first_index) + source.order_count - 1};
   credits_->record_acknowledgment(source.order_count, now_ - source.arrival_time);
   if (acknowledgment.is_only_prepared) connection->committed_through = acknowledgment.committed;
   latency_sampler_->record_batch(source.order_count, now_ - source.arrival_time);
@@ -70,7 +68,6 @@ void LaneRouter::send_acknowledgment(const Acknowledgment& acknowledgment) {
   Connection* connection = find_owner(get_slot(acknowledgment.session));
   if (connection == nullptr) return;
   connections_->send_response(*connection, acknowledgment);
-  connection->unsynced_index = std::max(connection->unsynced_index, acknowledgment.index);
   latency_sampler_->record_acknowledgment(acknowledgment, now_);
 }
 
@@ -79,7 +76,6 @@ void LaneRouter::send_prepared_acknowledgment(const PreparedAcknowledgment& ackn
   if (connection == nullptr) return;
   connections_->send_response(*connection, acknowledgment);
   connection->committed_through = acknowledgment.committed;
-  connection->unsynced_index = acknowledgment.order.index;
   latency_sampler_->record_acknowledgment(acknowledgment.order, now_);
 }
 

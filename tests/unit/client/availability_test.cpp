@@ -88,21 +88,6 @@ TEST(AvailabilityTest, EvidenceAgainstTwoReplicasRefusesAfterTheGracePeriod) {
   EXPECT_EQ(measure_time_to_refusal({kSilent, kSilent, kLive}, availability), kGracePeriod);
 }
 
-// An idle network link has a report every 200 ms.
-TEST(AvailabilityTest, GracePeriodOutlastsEvidenceThatFollowsASilence) {
-  Availability availability = make_available();
-  for (Duration elapsed = 10ms; elapsed <= 190ms; elapsed += 10ms) {
-    availability.omit_own_pause(kStart + elapsed);
-  }
-  availability.record_closed_link(ReplicaId{0});
-  availability.record_report(ReplicaId{1}, kRecovering, kStart + 190ms);
-  availability.record_report(ReplicaId{1}, kRecovering, kStart + 230ms);
-  for (const ReplicaId replica : {ReplicaId{0}, ReplicaId{1}}) {
-    EXPECT_TRUE(availability.is_live(replica, kStart + 249ms));
-    EXPECT_FALSE(availability.is_live(replica, kStart + 250ms));
-  }
-}
-
 TEST(AvailabilityTest, SingleOutageReportsAreNoEvidence) {
   Availability availability = make_available();
   availability.record_report(ReplicaId{0}, kOutage, kStart + 200ms);

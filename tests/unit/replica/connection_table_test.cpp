@@ -11,9 +11,6 @@ namespace slotlog::replica {
 namespace {
 
 using testing::ElementsAre;
-using testing::IsEmpty;
-
-constexpr protocol::Liveness kLive{.is_live = true};
 
 // Appends its firm's id to a list whenever it is flushed.
 class RecordingLink final : public link::Link {
@@ -56,13 +53,6 @@ class ConnectionTableTest : public testing::Test {
     return std::exchange(flushed_firms, {});
   }
 
-  // Returns the firms whose links were flushed.
-  std::vector<std::uint32_t> run_round(const protocol::Liveness& report) {
-    table.set_report(report);
-    for (Connection* connection : table.get_connections()) table.report_liveness(*connection);
-    return flush_responses();
-  }
-
   std::vector<std::uint32_t> flushed_firms;
   link::Poller poller;
   std::deque<LinkEntry> entries;
@@ -88,57 +78,6 @@ TEST_F(ConnectionTableTest, CountsTheNetworkLinksThatRemain) {
   EXPECT_EQ(table.get_costly_link_count(), 2);
   table.remove_connection(0);
   EXPECT_EQ(table.get_costly_link_count(), 1);
-}
-
-TEST_F(ConnectionTableTest, IdleNetworkLinkGetsEveryTenthUnchangedReport) {
-  add_firm(/*is_network=*/true, 0);
-  add_firm(/*is_network=*/false, 0);
-  EXPECT_THAT(run_round(kLive), ElementsAre(0, 1));
-  for (std::uint64_t round = 1; round <= 20; ++round) {
-    const auto firms = run_round({.is_live = true, .durable_index = protocol::LogIndex{round}});
-    EXPECT_EQ(firms.size(), round % 10 == 0 ? 2 : 1) << round;
-  }
-}
-
-TEST_F(ConnectionTableTest, NetworkLinkGetsEachOutageReportAndEachChange) {
-  add_firm(/*is_network=*/true, 0);
-  run_round(kLive);
-  for (const protocol::Liveness& report :
-       {protocol::Liveness{}, {}, kLive, {.is_live = true, .leader = protocol::ReplicaId{1}}}) {
-    EXPECT_THAT(run_round(report), ElementsAre(0));
-  }
-}
-
-TEST_F(ConnectionTableTest, NetworkLinkLearnsAtOnceThatItsLastOrderIsOnDisk) {
-  add_firm(/*is_network=*/true, 0);
-  run_round(kLive);
-  table.get_connections()[0]->unsynced_index = protocol::LogIndex{5};
-  EXPECT_THAT(run_round({.is_live = true, .durable_index = protocol::LogIndex{4}}), IsEmpty());
-  EXPECT_THAT(run_round({.is_live = true, .durable_index = protocol::LogIndex{5}}), ElementsAre(0));
-  EXPECT_THAT(run_round({.is_live = true, .durable_index = protocol::LogIndex{6}}), IsEmpty());
-}
-
-TEST_F(ConnectionTableTest, ReportSharesTheRecordOfTheNextResponse) {
-  add_firm(/*is_network=*/true, 0);
-  Connection& connection = *table.get_connections()[0];
-  run_round(kLive);
-  const protocol::Liveness report{.is_live = true, .durable_index = protocol::LogIndex{7}};
-  EXPECT_THAT(run_round(report), IsEmpty());
-  table.send_response(connection, protocol::CommittedThrough{});
-  EXPECT_THAT(flush_responses(), ElementsAre(0));
-
-  ring::RefusalCounters counters;
-  ring::RingReader reader(connection.link->get_send_ring_memory(),
-                          connection.link->get_send_geometry(), counters);
-  ring::ReadBuffer buffer(1024);
-  ASSERT_EQ(reader.read_record(buffer).status, ring::ReadStatus::kRecord);
-  std::vector<protocol::ClientResponse> responses;
-  protocol::ClientMessageBundle::visit_messages(
-      reader.read_record(buffer).record, [&](ByteSpan message) {
-        responses.push_back(protocol::decode_message<protocol::ClientResponse>(message).value());
-      });
-  ASSERT_EQ(responses.size(), 2);
-  EXPECT_EQ(std::get<protocol::Liveness>(responses[1]), report);
 }
 
 }  // namespace
