@@ -155,6 +155,8 @@ struct Heartbeat {
   std::uint64_t wall_time_ns = 0;
   // The sender's own lanes or disk limit the commit rate.
   bool is_overloaded = false;
+  // What the pauses of the sender's own threads add to its failure timeout.
+  std::uint32_t pause_allowance_us = 0;
 };
 
 struct Ping {
