@@ -252,7 +252,8 @@ Heartbeat Core::Components::make_heartbeat(std::uint64_t ping_time_ns) const {
           ledger.get_committed(),
           ledger.is_store_full(),
           static_cast<std::uint64_t>(context.wall_clocks.get_time().count()),
-          context.is_store_behind()};
+          context.is_store_behind(),
+          detector.get_pause_allowance_us()};
 }
 
 std::string_view Core::Components::get_unavailable_reason() const {

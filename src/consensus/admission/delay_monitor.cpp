@@ -129,6 +129,7 @@ std::span<const SessionSlot> DelayMonitor::finish_samples(Duration commit_wait) 
     commit_time_ = context_.get_time();
     unsigned_scores_.awaited_member.reset();
   }
+  discount_own_pauses();
   // In overload the slowest correct member holds the backlog, but it does not stop the commits.
   if (context_.is_overloaded && !context_.clock.is_due(commit_time_ + context_.delay_threshold)) {
     reset_scores();
@@ -142,6 +143,14 @@ std::span<const SessionSlot> DelayMonitor::finish_samples(Duration commit_wait) 
   }
   scanner_.scan_sessions(context_.is_overloaded || late_share_ > kMaxLateShare, delayed_slots_);
   return delayed_slots_;
+}
+
+// Clients sign during a member's pause and not after it, so no prompt sample offsets those late
+// ones. A correct member may pause as much as this lane does.
+void DelayMonitor::discount_own_pauses() {
+  const Duration paused_time = context_.clock.get_paused_time();
+  const Duration pause = paused_time - std::exchange(paused_time_, paused_time);
+  for (Duration& value : signed_scores_.values.values) value = std::max(value - pause, Duration{});
 }
 
 // A firm chooses when its order reaches each member, so it can have every order voted just before

@@ -84,6 +84,7 @@ class DelayMonitor {
   bool defer_sample(Sample sample);
   void sample_pending_orders();
   [[nodiscard]] bool is_firm_delay(const Scores& scores) const;
+  void discount_own_pauses();
   void advance_scores(Scores& scores);
   void finish_sample(Scores& scores, const Sample& sample);
   [[nodiscard]] Duration get_score_limit(const std::optional<Sample>& late_sample) const;
@@ -106,6 +107,8 @@ class DelayMonitor {
   std::optional<FirmId> waiting_firm_;
   FirmSamples firm_samples_{context_};
   Duration commit_wait_{};
+  // TimerClock::get_paused_time() at the last discount_own_pauses().
+  Duration paused_time_{};
   // LaneStatus::committed_count, and when it last rose.
   std::uint64_t committed_count_ = 0;
   MonotonicTime commit_time_;

@@ -69,7 +69,8 @@ void FailureDetector::update_timeouts() {
   const Duration pause_cap = std::max(settings.get_max_floor(), path_time + 4 * network_time);
   const Duration base_timeout = std::max(settings.min_timeout + path_time,
                                          std::min(pauses_.get_peer_pause() + path_time, pause_cap));
-  const Duration uncapped_timeout = base_timeout + pauses_.get_timeout_allowance();
+  const Duration uncapped_timeout =
+      base_timeout + std::max(pauses_.get_timeout_allowance(), get_peers_pause_allowance());
   silence_timeout_ = std::min(uncapped_timeout, settings.max_timeout);
   // A third of the capped timeout could be less than a view change takes on a slow disk.
   const bool is_trial =
@@ -88,6 +89,15 @@ void FailureDetector::update_timeouts() {
   context_.delay_threshold = delay_floor + 2 * network_time + pause_time / 2;
   if (!is_full_view(context_.get_view())) context_.delay_threshold += memnode_time;
   if (context_.is_signed_pair()) context_.delay_threshold += retry_floor;
+}
+
+// A replica that has just started has measured no pause yet. A liar cannot raise the lower report.
+Duration FailureDetector::get_peers_pause_allowance() const {
+  const auto get_report = [this](ReplicaId peer) {
+    return is_silent(peer) ? 0 : get_peer_state(peer).pause_allowance_us;
+  };
+  return std::chrono::microseconds(
+      std::min(get_report(context_.peers[0]), get_report(context_.peers[1])));
 }
 
 // A liar can claim a full buffer, so a second replica's store must be behind too.

@@ -30,6 +30,11 @@ class FailureDetector {
   void update_timeouts();
   // This replica's host withholds cycles from it.
   [[nodiscard]] bool has_frequent_pauses() const { return pauses_.has_frequent_pauses(); }
+  // For Heartbeat::pause_allowance_us.
+  [[nodiscard]] std::uint32_t get_pause_allowance_us() const {
+    return static_cast<std::uint32_t>(pauses_.get_timeout_allowance() /
+                                      std::chrono::microseconds(1));
+  }
 
   [[nodiscard]] MonotonicTime get_last_ping_time() const { return last_ping_time_; }
   // Returns the time to put in a Ping, when one is due.
@@ -103,6 +108,7 @@ class FailureDetector {
   };
 
   void sample_pauses();
+  [[nodiscard]] Duration get_peers_pause_allowance() const;
   void update_round_trip(Duration estimate);
   [[nodiscard]] bool is_own_ping(std::uint64_t ping_time_ns) const;
   [[nodiscard]] bool is_storage_blocked() const;

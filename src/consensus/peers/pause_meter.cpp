@@ -16,6 +16,9 @@ constexpr Duration kBucketDuration = std::chrono::milliseconds(100);
 constexpr Duration kFrequentPausedTime = TimerClock::kMaxCountedPause * 5 / 2;
 // Each of two peers may pause for twice as long as this replica has counted.
 constexpr int kLongestPauseFactor = 4;
+// No floor covers such a pause, so a peer would be excluded for each one.
+constexpr Duration kLongPause = std::chrono::milliseconds(8);
+constexpr Duration kLongPauseWindow = std::chrono::seconds(20);
 
 }  // namespace
 
@@ -36,6 +39,7 @@ void PauseMeter::add_sample(MonotonicTime real_time, std::span<const Duration> p
   }
   recent_time_ -= recent_time_ * elapsed.count() / kDecayTime.count();
   recent_time_ = std::min(recent_time_ + added_time, kDecayTime);
+  if (is_committing && core_pause >= kLongPause) long_pause_times_.push_back(real_time);
   advance_window({real_time, added_time, core_pause});
 }
 
@@ -56,12 +60,20 @@ void PauseMeter::advance_window(const PauseTotals& sample) {
 
 Duration PauseMeter::get_peer_pause() const { return kPeerPauseFactor * longest_pause_; }
 
-bool PauseMeter::has_frequent_pauses() const { return window_.paused_time > kFrequentPausedTime; }
+bool PauseMeter::has_repeated_long_pauses() const {
+  return long_pause_times_.full() && sample_time_ - long_pause_times_.front() < kLongPauseWindow;
+}
+
+bool PauseMeter::has_frequent_pauses() const {
+  return window_.paused_time > kFrequentPausedTime || has_repeated_long_pauses();
+}
 
 Duration PauseMeter::get_timeout_allowance() const {
   if (!has_frequent_pauses()) return get_allowance();
-  return std::max(get_allowance(), kLongestPauseFactor * std::min(window_.longest_pause,
-                                                                  TimerClock::kMaxCountedPause));
+  const Duration pause = has_repeated_long_pauses()
+                             ? TimerClock::kMaxCountedPause
+                             : std::min(window_.longest_pause, TimerClock::kMaxCountedPause);
+  return std::max(get_allowance(), kLongestPauseFactor * pause);
 }
 
 Duration PauseMeter::get_allowance() const {

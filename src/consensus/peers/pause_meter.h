@@ -27,6 +27,7 @@ class PauseMeter {
 
  private:
   static constexpr int kBucketCount = 14;
+  static constexpr int kLongPauseCount = 3;
 
   // The pauses of one time interval.
   struct PauseTotals {
@@ -36,6 +37,7 @@ class PauseMeter {
   };
 
   void advance_window(const PauseTotals& sample);
+  [[nodiscard]] bool has_repeated_long_pauses() const;
 
   MonotonicTime sample_time_;
   std::vector<Duration> paused_times_;
@@ -45,6 +47,8 @@ class PauseMeter {
   // A sliding window, oldest first, and its totals.
   boost::circular_buffer<PauseTotals> buckets_{kBucketCount};
   PauseTotals window_;
+  // When the ordering thread's latest long pauses ended, oldest first.
+  boost::circular_buffer<MonotonicTime> long_pause_times_{kLongPauseCount};
 };
 
 }  // namespace slotlog::consensus

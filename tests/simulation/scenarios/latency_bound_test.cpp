@@ -744,6 +744,45 @@ TEST_P(LatencyBound, WithheldCyclesChangeNoViewWithOtherSeeds) {
   }
 }
 
+// No 1.4 s have enough paused time, and the clients sign during each long pause.
+TEST_P(LatencyBound, RareLongPausesChangeNoViewOnceEachHostHasHadThree) {
+  for (const int percent : {1, 3}) {
+    start_cluster();
+    start_load();
+    steal_cycles(percent);
+    cluster_->run_for(12s / percent);
+    wait_for_full_view();
+    EXPECT_EQ(measure_load(8s).view_change_count, 0U) << percent << "% stolen";
+  }
+}
+
+TEST_P(LatencyBound, RestartedReplicaStaysInTheViewOnAHostThatWithholdsCycles) {
+  start_cluster();
+  start_load();
+  steal_cycles(10);
+  cluster_->run_for(2s);
+  for (int count = 0; count < 3; ++count) {
+    get_replica(kOtherFollower).kill_process();
+    cluster_->run_for(300ms);
+    get_replica(kOtherFollower).start_process();
+    wait_for_full_view();
+    EXPECT_EQ(measure_load(1s).view_change_count, 0U);
+  }
+}
+
+TEST_P(LatencyBound, OnePeersReportOfPausesRaisesNoTimeout) {
+  start_cluster();
+  start_load();
+  drop_messages<Pong>([this](const Envelope& envelope, Pong pong) {
+    if (envelope.source != make_address(kLeader)) return false;
+    pong.state.pause_allowance_us = UINT32_MAX;
+    send_as(kLeader, envelope.destination.get_replica_id(), pong);
+    return true;
+  });
+  cluster_->run_for(50ms);
+  EXPECT_AT_MOST(get_status(kFollower).timeout, 8ms);
+}
+
 // Its debt is canceled only once.
 TEST_P(LatencyBound, LiarHasAProbationOnAHostThatWithholdsCycles) {
   start_liar(kOtherFollower, "withhold-echoes");
