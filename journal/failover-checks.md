@@ -55,6 +55,8 @@ With `durability = "disk"` the peers stay intact. Otherwise the report names the
 
 ## Not fixed
 
+[The remaining losses](remaining-losses.md) has the arguments for the first four.
+
 | Case | Why |
 |---|---|
 | A command within the standby's lag, such as `revoke-firm`, is void after an unplanned failover | The second site has no trace of it. A command would have to wait for the standby, and a lost standby would then block revocations |

@@ -1,0 +1,45 @@
+# The losses and wrong answers that remain
+
+Each case has an expected-failure test. A model checked the arguments on paper; none is machine-checked.
+
+## No fix exists
+
+In each case two runs give the deciding process the same inputs, and need different answers.
+
+| Case | The other run | What would separate them |
+|---|---|---|
+| A void `add-firm` of 0.3.0 leaves a valid key | `init` created that firm. With the 0.3.0 program, `init --firms 3` and `add-firm` gave the same `cluster.toml` and key files as `init --firms 4`, apart from the random values. Only the void entry differed | `added_firms`, which the upgrade asks for |
+| A copy without a logged build needs `accept-build` | The first site ran another build. The copy ends before any engine's record, so it has no build, digest or output to compare a replay with | Engines that serve nothing until a standby has their record, so that a lost standby stops the exchange |
+| A command within the standby's lag is void after a failover | The command was never given. Nothing of it has reached the second site | A command that fails without the standby. That would report the risk, but the site could still be lost before the copy, and the replicas do not know whether a standby should exist |
+| A restored machine image forks the log beside a lagging host | The host stopped at the time of the image, and the third host failed then too, before any later order. The restored host and the lagging one must continue there, because only one host is down | A counter outside the image, such as a hypervisor's generation id. A wall clock shows only a downtime |
+| Partition 0 is recovered from a backup that precedes `add-partition` | The cluster never became a market. Log, `cluster.toml` and directory are equal, and the added partition's address is unknown | The current directory, which the procedure asks for. Starting every recovery halted does not help, because `resume` has the same inputs |
+| A partition that missed a suspension serves the firm when it returns | No suspension was given. Partitions have no links to each other, and the command has exited with 1 | A partition that trades only while it hears the others, which gives up their independence. A restart is no signal, because a network fault has the same effect |
+| A clock that is a little ahead at boot expires segments early | The host was down for that long | A second source of time. The log's timestamps help only if the other clocks are right, and then the other replicas still have the entries |
+
+## A gateway without the current gateway key
+
+It cannot learn that a user was removed. `gateway-user` then exits with 1 and names it, unless the operator declares it stopped.
+
+| Option | Result |
+|---|---|
+| End the connections when the replicas refuse the key | Tried, and the expected-failure test passed. But each `rotate-key gateway-0` then disconnects every user of a gateway until the new file arrives there, and the example engine cancels their orders. The new key exists only once that command has run |
+| Answer the former key's query for disconnections | A leaked key would keep its links, and learn users' names |
+| The replicas close the user's session | Not built. It needs a new rule in the lanes and a new section in the table, and leaves a user that only reads |
+
+`suspend-firm` stops such a user's orders at a definite index.
+
+## Two close silences
+
+A follower must accept a withdrawn disconnect for a while, because a correct leader may have proposed it before the withdrawal arrived. That time is about 0.1 s in a rack.
+So a lying leader can combine two silences that reach their timeouts that close together. Both followers have then heard nothing, at the same time, for the timeout less 0.1 s: 4.9 s by default, or
+0.15 s with closed links. Adding 0.1 s to the timeout would only restate that bound, and delay every disconnect.
+`Administration.LeaderThatIgnoresWithdrawalsCombinesNoCloseSilences` shows the extreme, in which that time exceeds the timeout.
+
+## Leads
+
+| Suspicion | Result |
+|---|---|
+| A repeated `recover --export --partition` overwrites partition 0's excerpt | [Reproduced and fixed](bugs/bug-repeated-export-overwrites-other-partition.md) |
+| Restarts postpone the expiry by age | Reproduced in `Retention.ReplicaThatRestartsOftenExpiresRarelyClosedSegments`. It needs segments that close less often than twice `retention_seconds`, and runs shorter than that setting. It only keeps data, and counting such intervals would let a wrong clock delete it |
+| `kClosed` without a close entry, if an open's acknowledgments were lost | Refuted by reading. `send_open()` ends the session only before its first open, or once two replicas report another open of its generation or a later one. No session of that client is open in the log then |
+| `read_engine_history()` ignores `kChangeMembership` | Refuted by reading. It passes every command and its message to `Registry::apply_command()`, which retires the engine |
