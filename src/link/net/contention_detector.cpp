@@ -11,8 +11,16 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kMinStall = 200us;
-constexpr Duration kStallWindow = 40ms;
+// A system call for a full send window takes less.
+constexpr Duration kMinStall = 1ms;
+// A longer one is probably a pause of the whole process.
+constexpr Duration kMaxCountedStall = 20ms;
+// Stalls may take one part in this many of the time, asleep or not.
+constexpr int kTimePerStall = 200;
+// A thread often wakes on a busy core although others are idle, and the scheduler takes a few ticks
+// to move it.
+constexpr Duration kStallBurst = 15ms;
+constexpr Duration kFullMachineBackoff = 100ms;
 // The intervals are random, so that threads stop one at a time, and only as many as necessary.
 constexpr Duration kMaxSampleInterval = 20ms;
 
@@ -30,18 +38,25 @@ long count_idle_cores() {
   return file ? kCoreCount - runnable_count : 1;
 }
 
-ContentionDetector::ContentionDetector(MonotonicTime now, std::function<long()> count_idle_cores)
-    : window_start_(now),
-      previous_time_(now),
-      count_idle_cores_(std::move(count_idle_cores)),
-      random_(now.time_since_epoch().count()) {}
+ContentionDetector::ContentionDetector(std::function<long()> count_idle_cores)
+    : count_idle_cores_(std::move(count_idle_cores)) {}
 
-// True if stalls took half of a window.
-bool ContentionDetector::check_stalls(MonotonicTime now) {
+void ContentionDetector::start_spinning(MonotonicTime now) {
+  previous_time_ = next_sample_time_ = now;
+  // So the thread does not start on a full machine.
+  was_machine_full_ = true;
+  random_.seed(now.time_since_epoch().count());
+}
+
+std::optional<MonotonicTime> ContentionDetector::check_contention(MonotonicTime now) {
   const Duration interval = now - std::exchange(previous_time_, now);
-  if (interval > kMinStall) stall_time_ += interval;
-  if (now - window_start_ < kStallWindow) return false;
-  return 2 * std::exchange(stall_time_, {}) > now - std::exchange(window_start_, now);
+  if (interval >= kMinStall) {
+    const MonotonicTime repaid_time = stall_budget_.force_charge(
+        now, kTimePerStall * std::min(interval, kMaxCountedStall), kTimePerStall * kStallBurst);
+    if (repaid_time > now) return repaid_time;
+  }
+  if (check_machine(now)) return now + kFullMachineBackoff;
+  return std::nullopt;
 }
 
 // True if two consecutive samples found no idle core.

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <random>
 
-#include "base/time.h"
+#include "base/rate_limiter.h"
 
 namespace slotlog::link {
 
@@ -11,31 +12,26 @@ namespace slotlog::link {
 // or if this process may use only some of the cores: the count then says nothing about those.
 [[nodiscard]] long count_idle_cores();
 
-// Tells an optional spinning thread when other threads need its core. One stall does not show that:
-// a thread often wakes on a busy core although others are idle, and the scheduler takes a few ticks
-// to move it.
+// Tells an optional spinning thread when to sleep. Each of its stalls holds up the threads that
+// rely on it, for far longer than its help saves them. See journal/recovery-after-stalls.md.
 class ContentionDetector {
  public:
-  ContentionDetector(MonotonicTime now, std::function<long()> count_idle_cores);
+  explicit ContentionDetector(std::function<long()> count_idle_cores);
 
-  // Call in each iteration. Returns true if the thread should stop.
-  [[nodiscard]] bool check_contention(MonotonicTime now) {
-    return check_stalls(now) || check_machine(now);
-  }
+  // Call whenever the thread has woken.
+  void start_spinning(MonotonicTime now);
+  // Call in each iteration. If the thread should stop, returns when it may spin again.
+  [[nodiscard]] std::optional<MonotonicTime> check_contention(MonotonicTime now);
 
  private:
-  // This covers a process that may use only some of the cores.
-  bool check_stalls(MonotonicTime now);
   bool check_machine(MonotonicTime now);
 
-  MonotonicTime window_start_;
   MonotonicTime previous_time_;
-  Duration stall_time_{};
+  RateLimiter stall_budget_;
 
   std::function<long()> count_idle_cores_;
   MonotonicTime next_sample_time_;
-  // At first true, so that the thread does not start on a full machine.
-  bool was_machine_full_ = true;
+  bool was_machine_full_ = false;
   std::minstd_rand random_;
 };
 

@@ -4,7 +4,6 @@
 
 #include <system_error>
 
-#include "link/net/contention_detector.h"
 #include "link/os/background_thread.h"
 
 namespace slotlog::link {
@@ -26,8 +25,7 @@ constexpr Duration kLeaseDuration = 40us;
 // lost datagram.
 constexpr Duration kHandOverTime = 100us;
 
-// After it has found the machine oversubscribed, the thread sleeps for this long.
-constexpr Duration kContentionBackoff = 100ms;
+constexpr Duration kStartRetryInterval = 100ms;
 
 }  // namespace
 
@@ -60,7 +58,7 @@ void HelperThread::start_thread(MonotonicTime now) {
   try {
     thread_ = start_background_thread(name_, [this] { run_loop(); });
   } catch (const std::system_error&) {
-    earliest_activation_time_ = now + kContentionBackoff;
+    earliest_activation_time_ = now + kStartRetryInterval;
   }
 }
 
@@ -75,11 +73,11 @@ void HelperThread::run_loop() {
 
 void HelperThread::serve_busy_period() {
   MonotonicTime now = Clock::now();
-  ContentionDetector contention(now, count_idle_cores);
+  contention_.start_spinning(now);
   for (MonotonicTime work_time = now; now - work_time < kQuietPeriod; now = Clock::now()) {
     if (command_.load(std::memory_order_relaxed) == Command::kStop) return;
-    if (contention.check_contention(now)) {
-      earliest_activation_time_ = now + kContentionBackoff;
+    if (const auto resume_time = contention_.check_contention(now)) {
+      earliest_activation_time_ = *resume_time;
       break;
     }
     published_lease_end_.store(now + kLeaseDuration, std::memory_order_relaxed);

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/time.h"
+#include "link/net/contention_detector.h"
 #include "ring/geometry.h"
 
 namespace slotlog::link {
@@ -58,6 +59,8 @@ class HelperThread {
   std::atomic<MonotonicTime> earliest_activation_time_{};
 
   alignas(ring::kLineSize) std::atomic<MonotonicTime> published_lease_end_{};
+  // Only this thread uses it.
+  alignas(ring::kLineSize) ContentionDetector contention_{count_idle_cores};
 
   // Guards the members below.
   alignas(ring::kLineSize) std::mutex mutex_;
