@@ -84,9 +84,32 @@ TEST_F(CongestionWindowTest, OneOutageCostsAFewRoundTrips) {
   EXPECT_FALSE(is_limited());
 }
 
+// Their commits take several times the lowest latency, and a stall leaves output unsent at times.
+TEST_F(CongestionWindowTest, WindowOpensAndStaysOpenOnHostsThatStall) {
+  lowest_latency_ = 6ms;
+  for (int stall_count = 0; stall_count < 20; ++stall_count) {
+    commit_orders(1, 150ms, /*has_unsent_output=*/true);
+    EXPECT_TRUE(stall_count < 3 || !is_limited()) << "stall " << stall_count;
+    commit_orders(6, 50ms, /*has_unsent_output=*/false);
+  }
+}
+
+TEST_F(CongestionWindowTest, LateCommitsRaiseTheLimitByAQuarter) {
+  commit_orders(1, 100ms, /*has_unsent_output=*/false);
+  EXPECT_TRUE(window_.permits_order(CongestionWindow::kInitialLimit * 5 / 4));
+  EXPECT_FALSE(window_.permits_order(CongestionWindow::kInitialLimit * 3 / 2));
+}
+
+// The queue may have moved from the client's links to a switch.
+TEST_F(CongestionWindowTest, LateCommitsDoNotRaiseTheLimitSoonAfterAQueue) {
+  commit_orders(2, 40ms, /*has_unsent_output=*/true);
+  commit_orders(40, 40ms, /*has_unsent_output=*/false);
+  EXPECT_FALSE(window_.permits_order(CongestionWindow::kInitialLimit));
+}
+
 TEST_F(CongestionWindowTest, LimitEndsOnAPathThatHasBecomeSlower) {
   open_window();
-  commit_orders(1, 100ms, /*has_unsent_output=*/true);
+  commit_orders(2, 100ms, /*has_unsent_output=*/true);
   commit_orders(50, 100ms, /*has_unsent_output=*/false);
   EXPECT_FALSE(is_limited());
 }
