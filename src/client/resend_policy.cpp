@@ -37,10 +37,17 @@ void ResendPolicy::record_commit(MonotonicTime now, MonotonicTime send_time,
   const Duration error = std::min(latency, 2 * get_timeout()) - mean_latency_;
   mean_latency_ += error / 8;
   latency_deviation_ += (std::chrono::abs(error) - latency_deviation_) / 4;
+  // A commit right after the resend suggests that the original was lost or censored.
+  const bool is_ambiguous = resend_time > send_time && latency > minimum_timeout_ / 8;
+  ambiguous_sample_count_ = is_ambiguous ? (ambiguous_sample_count_ + 1) % kProbeInterval : 0;
 }
 
+// Samples of resent orders are too short if the originals were only slow, and by themselves keep
+// the timeout at two thirds of the latency. Twice that lets an original commit and give a true one.
 Duration ResendPolicy::get_timeout() const {
-  return std::clamp(2 * mean_latency_ + 4 * latency_deviation_, minimum_timeout_, maximum_timeout_);
+  const Duration timeout = std::max(2 * mean_latency_ + 4 * latency_deviation_, minimum_timeout_);
+  return std::min(ambiguous_sample_count_ == kProbeInterval - 1 ? 2 * timeout : timeout,
+                  maximum_timeout_);
 }
 
 Duration ResendPolicy::get_backoff(unsigned attempt_count) const {

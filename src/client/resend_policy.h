@@ -51,6 +51,8 @@ class ResendPolicy {
  private:
   // Bounds the timeout that follows from an open which waited through an outage.
   static constexpr Duration kMaxFirstSample = std::chrono::milliseconds(50);
+  // While every sample is ambiguous, one in this many gets twice the timeout.
+  static constexpr unsigned kProbeInterval = 8;
 
   void set_first_sample(Duration latency);
   Duration draw_up_to(Duration limit);
@@ -63,6 +65,9 @@ class ResendPolicy {
   std::optional<Duration> latency_sample_;
   Duration mean_latency_{};
   Duration latency_deviation_{};
+  // Consecutive samples of resent orders whose originals may only have been slow, modulo
+  // kProbeInterval.
+  unsigned ambiguous_sample_count_ = 0;
   RateLimiter signing_budget_;
   std::uint64_t signature_count_ = 0;
   std::minstd_rand random_;

@@ -139,6 +139,28 @@ TEST_P(SaturatedNetwork, LongQueueCausesNoRefusal) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_refused), "has_refused");
 }
 
+TEST_P(SaturatedNetwork, QuietFirmStopsSigningAfterItsRoundTripHasRisen) {
+  parameters_.correct_client_count = 1;
+  parameters_.max_outstanding_orders = 1;
+  for (const Duration delay : {16ms, 30ms, 60ms}) {
+    start_cluster();
+    const Address client = cluster_->clients[0].get_address();
+    for (const ReplicaId id : kReplicaIds) {
+      get_network().set_extra_delay(make_address(id), client, delay);
+    }
+    commit_orders(40);
+    std::size_t signed_count = 0;
+    get_network().set_filter([&](const Envelope& envelope) {
+      signed_count += envelope.source == client &&
+                      envelope.bytes[0] == kMessageType<ClientRequest, SignedOrders>;
+      return true;
+    });
+    commit_orders(40);
+    EXPECT_EQ(signed_count, 0U) << "with a delay of " << delay / 1ms << " ms";
+    get_network().heal_links();
+  }
+}
+
 TEST_P(SaturatedNetwork, TimeoutsFollowASuddenRiseOfTheRoundTrip) {
   // New orders keep arriving, so the pings stay frequent.
   parameters_.burst_percent = 0;
