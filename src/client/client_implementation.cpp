@@ -112,7 +112,7 @@ void Client::Implementation::restart_connection_period() {
   is_available_ = has_been_available_ = is_refusing_ = false;
 }
 
-// Large rings cost each replica 2.5 MiB, so only a lane with several firms gets them.
+// Large rings cost each replica 3 MiB, so only a lane with several firms gets them.
 LinkGroup& Client::Implementation::choose_group(const link::Credentials& credentials,
                                                 bool shares_links) {
   using client::LinkSharing;

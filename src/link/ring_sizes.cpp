@@ -21,7 +21,7 @@ RingSizes choose_default_ring_sizes(const LinkRequest& request) {
     case Role::kReplica:
       return {16 * kMebibyte, 16 * kMebibyte};
     case Role::kFirm:
-      return request.carries_many_sessions ? RingSizes{2 * kMebibyte, 512 * kKibibyte}
+      return request.carries_many_sessions ? RingSizes{2 * kMebibyte, kMebibyte}
                                            : RingSizes{128 * kKibibyte, 64 * kKibibyte};
     case Role::kSubscriber:
     case Role::kEngine:
