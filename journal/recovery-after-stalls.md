@@ -32,6 +32,49 @@ without them. And each is one more thread whose stall holds up a commit.
 A sender thread slept only after losing half of 40 ms, and then for 100 ms. It saves an order about 30 us, and stalls of 4 ms for 1.5% of the time cost as much.
 So each thread now has a budget of 0.5% for its stalls, and sleeps until an excess is repaid. On a quiet host it never sleeps: the commit's p50 and p99 were 70 and 157 us, against 73 and 220.
 
-## The congestion window
+After that change, with 20% stolen, no flow control by itself keeps a backlog. Most of each p99 is from the first 0.3 s, in which the sender threads use up their allowance.
 
-[On separate machines](long-path-packets.md) the window was the suspect for a regression. `experiments/stalling_hosts` reproduces it.
+| Switched off | M/s | p50, p99, ms | Signatures per second of one generator thread |
+|---|---|---|---|
+| Nothing | 1.50 | 4.6, 179 | 340 to 630 |
+| Signing after a replica's report of a delay | 1.50 | 6.1, 325 | 310 to 820 |
+| All signed resends | 1.49 | 5.3, 123 | 0 |
+| The credit and the congestion window | 1.49 | 5.0, 292 | 140 to 690 |
+| A link's limit on outstanding orders, raised fourfold | 1.50 | 4.4, 198 | 270 to 1,060 |
+
+With 20% stolen, the commit's p50 and p99 fell from 0.95 and 95 ms to 0.23 and 16 ms without engines, and the answer's from 42 and 3,037 ms to 4.6 and 179 ms.
+
+## A long path
+
+[On separate machines](long-path-packets.md) the congestion window was the suspect for a regression. A program that forwards between TUN devices joined three hosts and a client with a round trip of 2 ms.
+A packet costs each host 40 us, and each host stalls for 20% of the time, for up to 60 ms. 600 equal firms send 64 B from four threads, which has commit latencies of 10 to 150 ms.
+
+| Offered, k/s | Client | Committed, k/s | p50; p99, ms |
+|---|---|---|---|
+| 200, beside a busy machine's other work | The earlier window | 194, 152 | 98, 371; 417, 2,106 |
+| | No congestion window | 197, 186 | 65, 111; 190, 600 |
+| 150 | The earlier window | 147, 139 | 82, 112; 484, 591 |
+| | The fifth row of the next table | 147, 148 | 82, 104; 333, 793 |
+| | No congestion window | 147, 146 | 115, 90; 625, 200 |
+| 400 | The earlier window | 193, 167 | Overload |
+| | The fifth row of the next table | 182, 174 | |
+| | No congestion window | 169 | |
+| | A link's limit raised fourfold | 260 | |
+
+So the window costs little here, and only in some runs. Two links had unsent output at up to 4% of its samples, each time after a stall. One such sample lowered the tolerated delay from 200 to 20 ms for
+2 s, and every commit of such a path is that late. A tunnel that is itself the bottleneck probably has more such samples, but this reproduction does not show that.
+
+**The tighter limit was a shared link's.** Its response ring of 512 KiB held the acknowledgments of 3,584 orders, which is 45,000 orders/s at 80 ms. The ring now has 1 MiB, which costs a replica 0.5 MiB per shared link.
+
+A stall and a switch's full queue both give a latency of 100 ms with nothing unsent. These rules were tried against the simulator's `SaturatedNetwork` and against `saturation_campaign.py`,
+whose five cases ran at once:
+
+| Rule | Simulator | Longest wait of the campaign's runs, s |
+|---|---|---|
+| Earlier: one sample with unsent output lowers the tolerance for 2 s | Passes | 0.99 |
+| No use of unsent output, and two late samples in a row. Tolerances of 200, 100 and 50 ms | 2, 5 and 0 of 30 fail. The last would throttle every path above | |
+| Two late samples in a row, each judged by its own unsent output | One slow link of three has its replica replaced | |
+| The same, and two samples with unsent output stop the growth for 2 s | Passes | Over 1 in two cases of each of three runs: 100 clients doubled three times together when the 2 s ended |
+| The same, and a late sample raises the limit by only a quarter | | 1.04, 0.67, 1.59, with up to 17 vCPU-seconds of steal time |
+| The same, but one late sample lowers it | | 0.75, 0.77, in the same period |
+| Chosen: one sample beyond 200 ms lowers it, or two with unsent output beyond 20 ms | Passes | |
