@@ -290,6 +290,8 @@ void Lane::Components::send_status() {
   load.add_pass(context.get_time(), status.arrival_count + status.committed_count);
   if (load.is_pass_busy()) context.clock.request_pass_at(context.get_time() + kTimerInterval);
   status.is_saturated = load.is_saturated();
+  status.lacks_peer_link = !context.environment.has_peer_link(context.peers[0]) ||
+                           !context.environment.has_peer_link(context.peers[1]);
   status.paused_time_ns = context.clock.get_paused_time().count();
   if (status.is_saturated) context.clock.request_pass_at(context.get_time() + context.timeout);
   if (status == sent_status_ || !context.clock.fire_timer(status_time_, kStatusInterval)) return;

@@ -28,6 +28,8 @@ class LaneEnvironment {
   [[nodiscard]] virtual bool has_send_backlog(protocol::ReplicaId /*replica*/) const {
     return false;
   }
+  // False while this end knows that the link to the same lane of `replica` is closed.
+  [[nodiscard]] virtual bool has_peer_link(protocol::ReplicaId /*replica*/) const { return true; }
   // A hint: the messages to replicas should leave now, if that is cheap, because work follows.
   virtual void release_messages() {}
   // `report` is an encoded LaneReport.

@@ -77,10 +77,18 @@ bool Readmission::awaits_first_commit() const {
          context_.sum_lane_statuses(&LaneStatus::arrival_count) > arrival_count_;
 }
 
+// Pings use the ordering link, and a non-member can fetch what a lane's link does not deliver. A
+// full view needs three signatures, so it suffices that one end knows of a closed link.
+bool Readmission::has_lane_links() const {
+  return std::ranges::none_of(context_.lane_statuses, &LaneStatus::lacks_peer_link);
+}
+
 bool Readmission::has_passed_probation(ReplicaId candidate) {
   const Settings& settings = context_.settings;
   cancel_debt_after_pauses();
-  if (!is_keeping_up(candidate) || awaits_first_commit()) lapse_time_ = context_.get_time();
+  if (!is_keeping_up(candidate) || awaits_first_commit() || !has_lane_links()) {
+    lapse_time_ = context_.get_time();
+  }
   return context_.clock.is_due(std::max(lapse_time_ + settings.min_probation,
                                         debt_end_time_ - kFreeDebtFactor * settings.max_probation));
 }
@@ -103,7 +111,7 @@ void Readmission::advance_non_member() {
   const auto [first, second] = context_.peers;
   const ViewRequest* request = requests_.find_full_request(first);
   const ViewRequest* other = requests_.find_full_request(second);
-  if (request != nullptr && other != nullptr && request->view == other->view &&
+  if (request != nullptr && other != nullptr && request->view == other->view && has_lane_links() &&
       requests_.verify_full_request(first) && requests_.verify_full_request(second)) {
     requests_.request_view(request->view);
   }

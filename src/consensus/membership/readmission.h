@@ -28,6 +28,7 @@ class Readmission {
   void cancel_debt_after_pauses();
   bool is_keeping_up(ReplicaId candidate);
   [[nodiscard]] bool awaits_first_commit() const;
+  [[nodiscard]] bool has_lane_links() const;
   bool has_passed_probation(ReplicaId candidate);
   void advance_member();
   void advance_non_member();

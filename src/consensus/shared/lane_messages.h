@@ -148,6 +148,8 @@ struct LaneStatus {
   bool has_failed_append = false;
   // LoadMeter::is_saturated().
   bool is_saturated = false;
+  // LaneEnvironment::has_peer_link() is false for a peer.
+  bool lacks_peer_link = false;
   // Of orders and resends.
   std::uint64_t arrival_count = 0;
   std::uint64_t committed_count = 0;

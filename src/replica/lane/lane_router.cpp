@@ -32,6 +32,11 @@ bool LaneRouter::has_send_backlog(ReplicaId replica) const {
   return peer_links_->has_send_backlog(replica);
 }
 
+bool LaneRouter::has_peer_link(ReplicaId replica) const {
+  const LinkLease& link = peer_links_->replicas[replica];
+  return link && !link->is_closed();
+}
+
 void LaneRouter::release_messages() {
   const auto is_costly = [](const LinkLease& link) { return link && link->has_costly_flush(); };
   if (std::ranges::none_of(peer_links_->replicas.values, is_costly)) flush_messages();

@@ -21,6 +21,7 @@ class LaneRouter final : public consensus::LaneEnvironment {
 
   void send_to_replica(protocol::ReplicaId replica, ByteSpan message) override;
   [[nodiscard]] bool has_send_backlog(protocol::ReplicaId replica) const override;
+  [[nodiscard]] bool has_peer_link(protocol::ReplicaId replica) const override;
   void release_messages() override;
   bool send_batch_acknowledgment(const consensus::BatchSource& source,
                                  const protocol::BatchAcknowledgment& acknowledgment) override;

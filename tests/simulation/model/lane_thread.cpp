@@ -138,6 +138,10 @@ bool ReplicaProcess::LaneThread::has_send_backlog(ReplicaId replica) const {
   return process_.has_send_backlog(replica);
 }
 
+bool ReplicaProcess::LaneThread::has_peer_link(ReplicaId replica) const {
+  return !world_.network.are_lane_links_closed(make_address(process_.id_), make_address(replica));
+}
+
 Duration ReplicaProcess::LaneThread::get_queue_delay(SessionSlot slot) const {
   return world_.network.get_queue_delay(make_address(get_firm(slot)), make_address(process_.id_));
 }

@@ -52,6 +52,7 @@ class ReplicaProcess::LaneThread final : private consensus::LaneEnvironment {
 
   void send_to_replica(protocol::ReplicaId replica, ByteSpan message) override;
   [[nodiscard]] bool has_send_backlog(protocol::ReplicaId replica) const override;
+  [[nodiscard]] bool has_peer_link(protocol::ReplicaId replica) const override;
   [[nodiscard]] Duration get_queue_delay(protocol::SessionSlot slot) const override;
   void send_to_core(ByteSpan report) override;
   // Some small blocks and all large ones. It draws no random number, so seeds keep their schedules.

@@ -29,7 +29,10 @@ void Network::send_message(Address source, Address destination, ByteSpan message
 
 void Network::transmit_message(Envelope envelope) {
   Link& link = get_link(envelope.source, envelope.destination);
-  if (link.blocks > 0 || random_->draw_chance(conditions_.loss_percent) ||
+  const bool is_closed =
+      envelope.lane &&
+      (link.are_lane_links_closed || are_lane_links_closed(envelope.destination, envelope.source));
+  if (link.blocks > 0 || is_closed || random_->draw_chance(conditions_.loss_percent) ||
       (filter_ && !filter_(envelope))) {
     trace_message(envelope, "-x");
     return;

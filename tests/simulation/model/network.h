@@ -54,6 +54,13 @@ class Network {
   // One direction. Blocks nest.
   void block_link(Address source, Address destination) { ++get_link(source, destination).blocks; }
   void unblock_link(Address source, Address destination);
+  // Drops the messages between the lanes of two replicas. Only `source` knows of it.
+  void close_lane_links(Address source, Address destination) {
+    get_link(source, destination).are_lane_links_closed = true;
+  }
+  [[nodiscard]] bool are_lane_links_closed(Address source, Address destination) {
+    return get_link(source, destination).are_lane_links_closed;
+  }
   void set_extra_delay(Address source, Address destination, Duration delay);
   // Queues what each replica sends to its peers, and transmits one byte per `byte_time`.
   void limit_replica_bandwidth(Duration byte_time) { byte_time_ = byte_time; }
@@ -80,6 +87,7 @@ class Network {
  private:
   struct Link {
     int blocks = 0;
+    bool are_lane_links_closed = false;
     Duration extra_delay{};
     Duration byte_time{};
     Duration queue_delay{};

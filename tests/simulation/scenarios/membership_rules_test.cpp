@@ -223,6 +223,20 @@ TEST_P(MembershipRules, SlowRecoveringReplicaIsReadmitted) {
   EXPECT_FALSE(keeps_view(2s));
 }
 
+// The third replica fetches every batch in time.
+TEST_P(MembershipRules, ReplicaIsNotReadmittedWhileEitherEndLacksALaneLink) {
+  for (const auto& [source, destination] : {std::pair(kLeader, kThird), {kThird, kLeader}}) {
+    start_cluster();
+    start_load();
+    exclude_third_replica();
+    get_network().close_lane_links(make_address(source), make_address(destination));
+    get_replica(kThird).resume_process();
+    EXPECT_TRUE(keeps_view(200ms)) << "closed at replica " << +get_value(source);
+    get_network().heal_links();
+    wait_for_full_view();
+  }
+}
+
 TEST_P(MembershipRules, ReplicaThatLacksCommitsIsNotReadmitted) {
   start_cluster();
   start_load();

@@ -99,6 +99,9 @@ class InterceptedLaneEnvironment : public consensus::LaneEnvironment, private Ou
   [[nodiscard]] bool has_send_backlog(protocol::ReplicaId replica) const override {
     return target_.has_send_backlog(replica);
   }
+  [[nodiscard]] bool has_peer_link(protocol::ReplicaId replica) const override {
+    return target_.has_peer_link(replica);
+  }
   void send_to_core(ByteSpan report) override {
     if (interceptor_.filter_lane_report(report)) target_.send_to_core(report);
   }
