@@ -153,18 +153,20 @@ ByteVector SessionTable::encode_disconnects() const {
   return bytes;
 }
 
-ByteVector SessionTable::encode_payload_sizes() const {
+ByteVector SessionTable::encode_payload_sizes(const std::function<void()>& after_slot) const {
   ByteVector sizes;
   for (std::uint32_t index = 0; index < get_slot_count(); ++index) {
     const SessionSlot slot{index};
-    if (cursors_[slot].generation != 0) histories_[slot].append_payload_sizes(sizes);
+    if (cursors_[slot].generation == 0) continue;
+    histories_[slot].append_payload_sizes(sizes);
+    after_slot();
   }
   const auto is_zero = [](std::byte value) { return value == std::byte{}; };
   return std::ranges::all_of(sizes, is_zero) ? ByteVector() : sizes;
 }
 
-ByteVector SessionTable::encode_table() const {
-  const ByteVector sizes = encode_payload_sizes();
+ByteVector SessionTable::encode_table(const std::function<void()>& after_slot) const {
+  const ByteVector sizes = encode_payload_sizes(after_slot);
   const ByteVector disconnects = encode_disconnects();
   const ByteVector day_slots = encode_day_slots();
   std::uint32_t format = kFormatWithoutEvents;
@@ -187,6 +189,7 @@ ByteVector SessionTable::encode_table() const {
     const ByteVector history = encode_history(slot);
     append_value(bytes, EncodedSlot{slot, cursor.generation, cursor.next_sequence, cursor.is_open,
                                     events_[slot].open, events_[slot].close, history});
+    after_slot();
   }
   return bytes;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -34,8 +35,8 @@ class SessionTable {
   // For bytes with a valid checksum or certificate. Throws FirmCapacityError if only `firm_count`
   // prevents the decoding.
   static std::optional<SessionTable> decode_trusted_table(ByteSpan bytes, std::uint32_t firm_count);
-  // Equal log prefixes give equal bytes.
-  [[nodiscard]] ByteVector encode_table() const;
+  // Equal log prefixes give equal bytes. Calls `after_slot` after each slot's history.
+  [[nodiscard]] ByteVector encode_table(const std::function<void()>& after_slot = [] {}) const;
 
   [[nodiscard]] const LogTip& get_tip() const { return tip_; }
   // The total size of the prefix's batch records.
@@ -120,7 +121,7 @@ class SessionTable {
   [[nodiscard]] ByteVector encode_disconnects() const;
   [[nodiscard]] ByteVector encode_day_slots() const;
   // Empty if no history has a payload size above 0.
-  [[nodiscard]] ByteVector encode_payload_sizes() const;
+  [[nodiscard]] ByteVector encode_payload_sizes(const std::function<void()>& after_slot) const;
   [[nodiscard]] bool decode_events(ByteSpan& bytes);
   [[nodiscard]] bool decode_day_slots(ByteSpan& bytes);
   [[noreturn]] void throw_unknown_firm(FirmId firm) const;
