@@ -28,3 +28,36 @@ The simulator ran 1,500 seeds with a limit of 8 entries, and with an assertion a
 | **`M_MMAP_MAX = 0`** | Chosen. 10,000 sessions at 2M/s had no view change, against one every 1.2 s |
 | Reserve the heap for every configured firm | Rejected: 3.5 GB for 10,000 firms, whether or not they connect |
 | **Reserve 16 times the stored table at a start** | Kept. A page fault costs 0.6 s per GB here, and 0.05 s on huge pages. Faults had half of a restart's 4.7 s |
+
+## Checkpoints on shared cores
+
+With three replicas and the load on four cores (network, 500,000 orders/s, 600 firms), the three checkpointers run for 40 ms at the same moment.
+`perf sched` showed ordering threads that waited 5 to 9 ms for a core. These runs of 12 s ran side by side, each on its own four cores.
+
+| The checkpointer yields | View changes | p99, ms |
+|---|---|---|
+| Never | 6 | 20 |
+| Every 1 ms, and the writer between a table's steps | 6 | 8.6 |
+| Every 0.4 ms; with the writer | 8; 4 | 19; 9.0 |
+| Every 0.15 ms; with the writer | 0; 2 | 4.5; 5.3 |
+| **Every 0.1 ms, and less often if a yield took over 0.8 ms** | 0, 0, 0, 0, 4 | |
+
+A lower priority was not tried. The thread takes the heap's lock, so starving it would stop the others.
+
+## Where a catch-up's time goes
+
+After a pause at 3M/s with 10,000 sessions on shared memory. The replica must fetch at twice the load's rate to return within the length of its absence.
+
+| Thread | Busy at 4.2M/s, in % of a core | At 5.2M/s | What it does |
+|---|---|---|---|
+| The source's `log-service` | 56 | 41 | It searched the buffer before each read of a segment block that it held. That search is now skipped |
+| `ordering` | About 55 | About 75 | Four copies of each byte take a quarter of it: into staging, the buffer, a lane's list and its queue |
+| Three hashing threads, together | 67 | 75 | SHA-256 |
+| Each of three lanes | About 25 | About 35 | The session table |
+| `writer` | 67 | 70 | The kernel's pages for tmpfs. When the host was slow to supply them, the buffer was full for up to 80% of the time |
+| `maintenance` | 100 | 95 | The checkpointer. It may lag, because readmission does not wait for it |
+
+The spinning threads' figures exclude their idle loops, by symbol. On the network, the fetch ran at 3.0 to 4.2M/s, and the source's `log-service` was 67% busy, a third of it with encryption.
+
+**What stands in the way.** The ordering thread would be saturated at about 7M/s, and the three replicas and the load have more busy threads than the 24 cores.
+So a pause of 10 s at 3M/s with 10,000 sessions misses the target. Lanes that read the buffer directly would save two of the copies.

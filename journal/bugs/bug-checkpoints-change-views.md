@@ -6,5 +6,7 @@
   memory map's lock for 9 to 17 ms. A lane that grew the heap waited for that lock while it held the only arena's.
 - **Fix:** A replica takes blocks of every size from its heap, which it never shrinks. The writer copies a table through one buffer of 1 MiB, and writes segments between the steps.
   So a table of any size holds up the segments only for its checksum, at about 0.1 ms per MB.
-- **Cost:** A replica keeps the memory of its largest moment.
-- **Tests:** `HeapDeathTest.LargeBlockGetsNoMappingOfItsOwn`, `LargeTableTest.*`, and `test_checkpoints_of_10000_sessions_change_no_view` in `rejoin_campaign.py`.
+- **On shared cores** (reproduction `checkpoint_view_changes`), the three checkpointers also took three of four cores at the same moment, each until the scheduler's next tick.
+  A checkpointer now yields every 0.1 ms.
+- **Cost:** A replica keeps the memory of its largest moment. On a saturated core, a checkpoint can take nine times as long.
+- **Tests:** `HeapDeathTest.LargeBlockGetsNoMappingOfItsOwn`, `LargeTableTest.*`, `CheckpointerTest.CheckpointHandsControlBackAfterEachSlot`, and `test_checkpoints_of_10000_sessions_change_no_view` in `rejoin_campaign.py`.

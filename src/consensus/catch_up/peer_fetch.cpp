@@ -129,7 +129,6 @@ bool PeerFetch::add_records(const FetchResponse& response, std::span<const Diges
     }
     return false;
   }
-  for (ByteSpan rest = response.records; read_batch_record(rest);) ++progress_.batch_count;
   progress_.byte_count += response.records.size();
   if (scan_) return scan_records(response.records, digests);
   stage_records(response, digests);
@@ -137,8 +136,10 @@ bool PeerFetch::add_records(const FetchResponse& response, std::span<const Diges
 }
 
 bool PeerFetch::scan_records(ByteSpan records, std::span<const Digest> digests) {
-  const bool is_valid = visit_batches(
-      records, digests, [&](const DigestedBatch& batch) { return scan_->append_batch(batch); });
+  const bool is_valid = visit_batches(records, digests, [&](const DigestedBatch& batch) {
+    ++progress_.batch_count;
+    return scan_->append_batch(batch);
+  });
   if (!is_valid) return false;
   if (scan_->is_complete()) anchors_ = scan_->list_committed_positions();
   // An empty response may mean that the peer has abandoned the branch of an outdated target.
@@ -154,6 +155,7 @@ void PeerFetch::stage_records(const FetchResponse& response, std::span<const Dig
   const StagedBatches& staged = fetched_.get_staged();
   const std::uint64_t parent_number = fetched_.get_tip_number();
   fetched_.append_records(source_.get_peer(), response, digests);
+  progress_.batch_count += fetched_.get_tip_number() - parent_number;
   if (unqueried_byte_count_ == 0) query_deadline_ = context_.get_time() + kMaxQueryDelay;
   unqueried_byte_count_ += response.records.size();
   for (std::uint64_t number = fetched_.get_tip_number(); number > parent_number; --number) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <memory_resource>
 
 #include "protocol/batch_record.h"
 
@@ -53,7 +54,9 @@ class StagedBatches {
   };
 
   protocol::LogTip base_;
-  std::deque<Batch> batches_;
+  // The heap has one lock, and a node holds only three batches.
+  std::pmr::unsynchronized_pool_resource pool_;
+  std::pmr::deque<Batch> batches_{&pool_};
   std::deque<Chunk> chunks_;
   std::uint64_t end_offset_ = 0;
 };

@@ -10,17 +10,20 @@ using namespace protocol;
 // Per kResendInterval. A message costs at most two verifications (160 us).
 constexpr std::uint32_t kMaxMessagesPerPeer = 64;
 constexpr std::size_t kMaxResentVotes = 16;
+constexpr std::size_t kHashedBytesPerStep = 128 * kKibibyte;
 
 }  // namespace
 
 Checkpointer::Checkpointer(ReplicaId id, std::uint64_t interval_bytes,
                            const Authenticator& authenticator, CheckpointStore& store,
-                           StoredCheckpoints stored, fetch::SendToPeer send)
+                           StoredCheckpoints stored, fetch::SendToPeer send,
+                           std::function<void()> after_step)
     : id_(id),
       interval_bytes_(interval_bytes),
       authenticator_(&authenticator),
       store_(&store),
       send_(std::move(send)),
+      after_step_(std::move(after_step)),
       table_(std::move(stored.table)) {
   for (const CheckpointCertificate& certificate : stored.certificates) {
     certificates_.emplace(certificate.checkpoint.position.batch_number, certificate);
@@ -45,12 +48,21 @@ void Checkpointer::apply_batch(const BatchRecord& batch) {
 }
 
 void Checkpointer::create_checkpoint() {
-  ByteVector table = table_.encode_table();
-  const Checkpoint checkpoint{table_.get_tip().position, crypto::compute_digest({table})};
+  ByteVector table = table_.encode_table(after_step_);
+  const Checkpoint checkpoint{table_.get_tip().position, hash_table(table)};
   store_->save_checkpoint(checkpoint, get_last_index(table_.get_tip()), std::move(table));
   if (certificates_.contains(checkpoint.position.batch_number)) return;
   uncertified_.insert_or_assign(checkpoint.position.batch_number, checkpoint);
   broadcast_vote(checkpoint);
+}
+
+Digest Checkpointer::hash_table(ByteSpan table) const {
+  crypto::DigestBuilder builder;
+  for (std::size_t offset = 0; offset < table.size(); offset += kHashedBytesPerStep) {
+    builder.add_bytes(table.subspan(offset, std::min(table.size() - offset, kHashedBytesPerStep)));
+    after_step_();
+  }
+  return builder.finish_digest();
 }
 
 CheckpointVote Checkpointer::make_vote(const Checkpoint& checkpoint) const {

@@ -22,9 +22,12 @@ class Checkpointer {
   static constexpr Duration kResendInterval = std::chrono::milliseconds(50);
 
   // The references must outlive this object. All replicas use the same `interval_bytes`.
-  Checkpointer(protocol::ReplicaId id, std::uint64_t interval_bytes,
-               const protocol::Authenticator& authenticator, protocol::CheckpointStore& store,
-               protocol::StoredCheckpoints stored, fetch::SendToPeer send);
+  // A checkpoint calls `after_step` about every 0.1 ms.
+  Checkpointer(
+      protocol::ReplicaId id, std::uint64_t interval_bytes,
+      const protocol::Authenticator& authenticator, protocol::CheckpointStore& store,
+      protocol::StoredCheckpoints stored, fetch::SendToPeer send,
+      std::function<void()> after_step = [] {});
 
   [[nodiscard]] std::uint64_t get_next_batch_number() const {
     return table_.get_tip().position.batch_number + 1;
@@ -53,6 +56,7 @@ class Checkpointer {
 
  private:
   void create_checkpoint();
+  [[nodiscard]] protocol::Digest hash_table(ByteSpan table) const;
   [[nodiscard]] protocol::CheckpointVote make_vote(const protocol::Checkpoint& checkpoint) const;
   void broadcast_vote(const protocol::Checkpoint& checkpoint);
   // Returns whether `vote` names one of this replica's checkpoints.
@@ -71,6 +75,7 @@ class Checkpointer {
   const protocol::Authenticator* authenticator_;
   protocol::CheckpointStore* store_;
   fetch::SendToPeer send_;
+  std::function<void()> after_step_;
   protocol::SessionTable table_;
   // Both are keyed by batch number. Each checkpoint is in exactly one.
   std::map<std::uint64_t, protocol::Checkpoint> uncertified_;

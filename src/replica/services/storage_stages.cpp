@@ -1,5 +1,6 @@
 #include "replica/services/storage_stages.h"
 
+#include "base/periodic_yield.h"
 #include "engine_store/archive_source.h"
 
 namespace slotlog::replica {
@@ -77,7 +78,7 @@ MaintenanceStage::MaintenanceStage(protocol::ReplicaId id, std::uint64_t checkpo
       }),
       reader_(storage.create_reader()),
       checkpointer_(id, checkpoint_interval_bytes, authenticator, storage.get_checkpoint_store(),
-                    storage.take_stored_checkpoints(), send_),
+                    storage.take_stored_checkpoints(), send_, PeriodicYield()),
       transfer_(id, make_transfer_settings(checkpoint_interval_bytes),
                 checkpointer_.get_slot_count(), authenticator, storage.get_transfer_store(),
                 storage.get_fetcher(), send_) {

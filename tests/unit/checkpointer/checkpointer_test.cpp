@@ -98,6 +98,24 @@ class CheckpointerTest : public testing::Test {
   std::mt19937 random{1};
 };
 
+TEST_F(CheckpointerTest, CheckpointHandsControlBackAfterEachSlot) {
+  Node& node = nodes[0];
+  std::size_t step_count = 0;
+  Checkpointer checkpointer(
+      kReplicaIds[0], kIntervalBytes, node.authenticator, node, node.stored,
+      [](ReplicaId, ByteSpan) {}, [&] { ++step_count; });
+  while (node.stored.checkpoints.empty()) {
+    checkpointer.apply_batch(log.get_batch(checkpointer.get_next_batch_number()).record);
+  }
+  std::size_t slot_count = 0;
+  for (std::uint32_t index = 0; index < checkpointer.get_slot_count(); ++index) {
+    slot_count += checkpointer.get_table().get_cursor(SessionSlot{index}).generation != 0;
+  }
+  ASSERT_GT(slot_count, 0U);
+  // The payload sizes and the history of each slot, and one step of hashing.
+  EXPECT_EQ(step_count, 2 * slot_count + 1);
+}
+
 TEST_F(CheckpointerTest, TwoReplicasCertifyEveryIntervalDespiteLossThenFallSilent) {
   apply_log(0, log);
   apply_log(1, log);
