@@ -108,6 +108,8 @@ struct Liveness {
   // Both of the link's lane. See credit.h.
   std::uint32_t credit = kMaxCredit;
   std::uint16_t batch_cost_us = 0;
+  // The next periodic report may follow this much later than usual.
+  std::uint8_t extra_interval_ms = 0;
 
   bool operator==(const Liveness&) const = default;
 };
