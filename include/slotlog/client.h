@@ -214,7 +214,7 @@ class Client {
       SessionHandle session, std::optional<std::uint64_t> from_generation = {}) const;
 
   // The highest index that two replicas have reported on disk. A recovery after a power loss keeps
-  // the orders up to it. Replicas report every 20 ms while a session is connected.
+  // the orders up to it. Replicas report every 20 to 200 ms while a session is connected.
   [[nodiscard]] std::uint64_t get_durable_index() const;
   // Nothing unless `slotlog recover` ran after the cluster generation `from_generation`. It reads
   // cluster.toml again, so it also serves a Client that the replicas have begun to reject. Throws

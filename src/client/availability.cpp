@@ -4,6 +4,10 @@ namespace slotlog::client {
 
 void Availability::record_report(protocol::ReplicaId replica, const protocol::Liveness& liveness,
                                  MonotonicTime now) {
+  const bool is_active = liveness.is_live || liveness.is_changing_view;
+  MonotonicTime& excused_time = replicas_[replica].excused_time;
+  excused_time = is_active ? now + std::chrono::milliseconds(liveness.extra_interval_ms)
+                           : std::min(excused_time, now);
   if (liveness.is_live) {
     record_live_report(replica, now);
   } else if (liveness.is_changing_view) {

@@ -42,7 +42,9 @@ class Availability {
   void record_report(protocol::ReplicaId replica, const protocol::Liveness& liveness,
                      MonotonicTime now);
   void record_closed_link(protocol::ReplicaId replica) {
-    replicas_[replica].has_closed_link = true;
+    Replica& state = replicas_[replica];
+    state.has_closed_link = true;
+    state.excused_time = std::min(state.excused_time, pass_time_);
   }
 
   // Call at the start of each pass. Silence while the client itself was paused says nothing about
@@ -55,7 +57,8 @@ class Availability {
   [[nodiscard]] bool is_live(protocol::ReplicaId replica, MonotonicTime now) const {
     const Replica& state = replicas_[replica];
     return now < state.live_time + timeout_ &&
-           (!(state.has_closed_link || state.is_down) || now < state.active_time + grace_period_);
+           (!(state.has_closed_link || state.is_down) ||
+            now < std::max(state.active_time, state.excused_time) + grace_period_);
   }
   // Whether the replica's latest report was neither a live view nor a view change.
   [[nodiscard]] bool has_reported_outage(protocol::ReplicaId replica) const {
@@ -77,6 +80,8 @@ class Availability {
     // The latest report of a live view, and the latest of a live view or a view change.
     MonotonicTime live_time = MonotonicTime::min();
     MonotonicTime active_time = MonotonicTime::min();
+    // That report has announced the silence until this time.
+    MonotonicTime excused_time = MonotonicTime::min();
     // The first outage report of any replica after `active_time`.
     MonotonicTime suspicion_time = MonotonicTime::max();
     // Outage reports after `active_time` have confirmed the suspicion.

@@ -11,6 +11,7 @@ import pytest
 from harness.cluster import NODES, REPLICAS, Cluster
 from harness.load_record import ORDER_TYPE, Status, read_records
 from harness.network import CLIENT_HOST, NODE_HOSTS, Network, get_address
+from harness.process import Process
 from harness.rejoining import start_nodes
 from harness.waiting import wait_until
 
@@ -68,18 +69,8 @@ def count_view_changes(cluster: Cluster) -> int:
                for replica_id in NODE_HOSTS)
 
 
-@pytest.mark.parametrize("hosts, megabits_per_second, shares_links", [
-    pytest.param((CLIENT_HOST,), 50, True, id="client_50-one_client"),
-    pytest.param((CLIENT_HOST,), 50, False, id="client_50-client_per_firm"),
-    pytest.param(NODE_HOSTS, 20, True, id="replicas_20-one_client"),
-    pytest.param(NODE_HOSTS, 20, False, id="replicas_20-client_per_firm"),
-    pytest.param(NODE_HOSTS, 4, True, id="replicas_4-one_client"),
-    pytest.param(NODE_HOSTS, 4, False, id="replicas_4-client_per_firm",
-                 marks=pytest.mark.xfail(reason="liveness reports fill the links",
-                                         raises=TimeoutError, strict=True))])
-def test_saturated_links_cause_only_back_pressure(
-        cluster: Cluster, network: Network, tmp_path: Path, hosts: tuple[int, ...],
-        megabits_per_second: int, shares_links: bool) -> None:
+def start_limited_cluster(cluster: Cluster, network: Network, hosts: tuple[int, ...],
+                          megabits_per_second: int) -> None:
     cluster.read_output("init", "--firms", 100, "--transport", cluster.transport, "--hosts",
                         ",".join(map(get_address, NODE_HOSTS)), "--base-port", 7400,
                         "--colocate-memnodes", "--set=operator_transport=shm")
@@ -88,10 +79,42 @@ def test_saturated_links_cause_only_back_pressure(
     cluster.wait_for_full_view()
     for host in hosts:
         network.limit_bandwidth(host, megabits_per_second)
-    path = tmp_path / "firms.sent"
-    client = cluster.start_process("record_load", [
+
+
+def start_firms(cluster: Cluster, path: Path, rate: int, shares_links: bool) -> Process:
+    return cluster.start_process("record_load", [
         cluster.bin_directory / "record_load", cluster.directory, "--output", path, "--rate",
-        50_000, "--firms", 100, *(["--share-links"] if shares_links else [])])
+        rate, "--firms", 100, *(["--share-links"] if shares_links else [])])
+
+
+def test_separate_clients_commit_on_links_too_slow_for_frequent_reports(
+        cluster: Cluster, network: Network, tmp_path: Path) -> None:
+    """A report to each client every 20 ms would take 7 Mbit/s."""
+    path = tmp_path / "firms.sent"
+    start_limited_cluster(cluster, network, NODE_HOSTS, 4)
+    client = start_firms(cluster, path, 100, shares_links=False)
+    wait_until(lambda: "ready" in client.read_stderr(), "every session is open")
+    wait_until(
+        lambda: np.count_nonzero(read_records(path, ORDER_TYPE)["status"] == Status.COMMITTED)
+        >= 500, "500 orders have committed")
+    client.kill()
+
+
+@pytest.mark.parametrize("hosts, megabits_per_second, shares_links", [
+    pytest.param((CLIENT_HOST,), 50, True, id="client_50-one_client"),
+    pytest.param((CLIENT_HOST,), 50, False, id="client_50-client_per_firm"),
+    pytest.param(NODE_HOSTS, 20, True, id="replicas_20-one_client"),
+    pytest.param(NODE_HOSTS, 20, False, id="replicas_20-client_per_firm"),
+    pytest.param(NODE_HOSTS, 4, True, id="replicas_4-one_client"),
+    pytest.param(NODE_HOSTS, 4, False, id="replicas_4-client_per_firm",
+                 marks=pytest.mark.xfail(reason="the first orders and their resends fill the links",
+                                         raises=AssertionError, strict=True))])
+def test_saturated_links_cause_only_back_pressure(
+        cluster: Cluster, network: Network, tmp_path: Path, hosts: tuple[int, ...],
+        megabits_per_second: int, shares_links: bool) -> None:
+    path = tmp_path / "firms.sent"
+    start_limited_cluster(cluster, network, hosts, megabits_per_second)
+    client = start_firms(cluster, path, 50_000, shares_links)
     initial_count = count_view_changes(cluster)
     wait_until(lambda: "ready" in client.read_stderr(), "every session is open")
     initial_bytes = network.count_sent_bytes(CLIENT_HOST)

@@ -29,6 +29,8 @@ struct Connection {
   MonotonicTime resume_time{};
   // In ConnectionTable::get_connections().
   std::size_t position = 0;
+  // An unchanged Liveness is not sent before this time.
+  MonotonicTime report_time{};
   // When the link last carried a record.
   MonotonicTime input_time{};
   // KeyRevocation::get_command_count() when the link's latest Attach went to the verifier.
@@ -77,8 +79,9 @@ class ConnectionTable {
   // Both are dense and have the same order. Whoever reads a link renews its watch.
   [[nodiscard]] std::span<ring::Watch> get_watches() { return watches_; }
   [[nodiscard]] std::span<Connection* const> get_connections() const { return connections_; }
-  // Of the connections with `has_costly_flush`.
-  [[nodiscard]] std::size_t get_costly_link_count() const { return costly_link_count_; }
+  [[nodiscard]] bool has_many_links() const { return connections_.size() > kFewLinkCount; }
+  // The same for the connections with `has_costly_flush`.
+  [[nodiscard]] bool has_many_costly_links() const { return costly_link_count_ > kFewLinkCount; }
 
   template <class Response>
   void send_response(Connection& connection, const Response& response) {
@@ -99,6 +102,8 @@ class ConnectionTable {
   Connection* requester = nullptr;
 
  private:
+  static constexpr std::size_t kFewLinkCount = 16;
+
   void finish_run();
 
   std::size_t lane_index_;

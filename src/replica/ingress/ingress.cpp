@@ -26,6 +26,7 @@ constexpr std::size_t kBytesPerShare = 256;
 constexpr Duration kFailedReadWork = 200ns;
 constexpr Duration kVerifierRetryDelay = 100us;
 constexpr Duration kLivenessInterval = 20ms;
+constexpr Duration kMaxLivenessInterval = 200ms;
 constexpr Duration kDrainTimeout = 50ms;
 constexpr std::size_t kVisitsPerPass = 2;
 constexpr std::size_t kVisitsPerLateStep = 16;
@@ -170,6 +171,7 @@ void Ingress::continue_liveness_round() {
     reported_liveness_ = shared_status_->is_ordering_stalled(std::min(now_, next_round_time_))
                              ? Liveness{.is_recovering = liveness.is_recovering}
                              : liveness;
+    is_new_state_ = std::exchange(reported_state_, reported_liveness_) != reported_liveness_;
     reported_liveness_.durable_index = shared_status_->get_durable_index();
     next_round_time_ = now_ + kLivenessInterval;
     unvisited_count_ = connections_->get_connections().size();
@@ -218,6 +220,20 @@ void Ingress::visit_connection(std::size_t position) {
     return;
   }
   handler_.review_slots(connection);
+  if (is_new_state_ || now_ >= connection.report_time) send_report(connection);
+}
+
+// Many links' reports can fill a slow path or a slow core, either of which raises the failure
+// timeout. This replica notices no outage sooner than that, so its reports may be as far apart.
+void Ingress::send_report(Connection& connection) {
+  const Duration extra_interval =
+      connection.has_costly_flush && connections_->has_many_costly_links()
+          ? std::clamp(shared_status_->get_failure_timeout(), kLivenessInterval,
+                       kMaxLivenessInterval) -
+                kLivenessInterval
+          : Duration{};
+  connection.report_time = now_ + extra_interval;
+  reported_liveness_.extra_interval_ms = static_cast<std::uint8_t>(extra_interval / 1ms);
   reported_liveness_.credit = credits_->get_credit();
   reported_liveness_.batch_cost_us = credits_->get_batch_cost().get_cost_us();
   connections_->send_response(connection, reported_liveness_);

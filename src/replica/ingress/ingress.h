@@ -32,6 +32,7 @@ class Ingress {
   void visit_due_connections();
   [[nodiscard]] bool is_draining(Connection& connection) const;
   void visit_connection(std::size_t position);
+  void send_report(Connection& connection);
 
   LaneChannel* channel_;
   SharedStatus* shared_status_;
@@ -52,6 +53,9 @@ class Ingress {
   // A liveness round visits every connection, a few in each pass, from the last to the first.
   protocol::Liveness published_liveness_;
   protocol::Liveness reported_liveness_;
+  // The flags and the leader of `reported_liveness_`, and whether the previous round had others.
+  protocol::Liveness reported_state_;
+  bool is_new_state_ = false;
   MonotonicTime next_round_time_{};
   std::size_t unvisited_count_ = 0;
 };

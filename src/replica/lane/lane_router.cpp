@@ -4,12 +4,6 @@ namespace slotlog::replica {
 
 using namespace protocol;
 
-namespace {
-
-constexpr std::size_t kMaxBusyLinkCount = 16;
-
-}  // namespace
-
 LaneRouter::LaneRouter(LaneId lane, Channels& channels, NodeLinks& peer_links,
                        ConnectionTable& connections, CreditController& credits,
                        LatencySampler& latency_sampler)
@@ -111,13 +105,13 @@ Duration LaneRouter::get_queue_delay(SessionSlot slot) const {
 
 // With many links, most are quiet, and nearly every order would take a second packet.
 bool LaneRouter::allows_prepared_acknowledgments() const {
-  return connections_->get_costly_link_count() <= kMaxBusyLinkCount;
+  return !connections_->has_many_costly_links();
 }
 
 // On shared memory a second record is cheap enough if only the quiet links need one.
 Duration LaneRouter::get_confirmation_delay() const {
   using namespace std::chrono_literals;
-  return connections_->get_connections().size() <= kMaxBusyLinkCount ? 0us : 100us;
+  return connections_->has_many_links() ? 100us : 0us;
 }
 
 bool LaneRouter::request_orders(SessionSlot slot) {

@@ -21,9 +21,12 @@ bool SharedStatus::publish_core_status(consensus::Status status, MonotonicTime n
 
   const auto unneeded_peer =
       find_unneeded_peer(status).value_or(protocol::ReplicaId{protocol::kReplicaCount});
-  const LivenessFlags flags{status.is_live, status.membership == consensus::Membership::kRecovering,
-                            status.is_changing_view, get_value(unneeded_peer),
-                            protocol::get_leader(status.view)};
+  const LivenessFlags flags{status.is_live,
+                            status.membership == consensus::Membership::kRecovering,
+                            status.is_changing_view,
+                            get_value(unneeded_peer),
+                            protocol::get_leader(status.view),
+                            static_cast<std::uint16_t>(status.timeout / kTimeoutResolution)};
   if (flags == liveness_.load(std::memory_order_relaxed)) return false;
   liveness_.store(flags, std::memory_order_relaxed);
   return true;

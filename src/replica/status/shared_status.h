@@ -49,6 +49,11 @@ class SharedStatus {
   [[nodiscard]] protocol::LogIndex get_durable_index() const { return durable_index_.load(); }
   [[nodiscard]] bool is_ordering_stalled(MonotonicTime now) const;
 
+  // Rounded down to kTimeoutResolution.
+  [[nodiscard]] Duration get_failure_timeout() const {
+    return liveness_.load(std::memory_order_relaxed).timeout_step_count * kTimeoutResolution;
+  }
+
   // Whether the view commits without `peer`.
   [[nodiscard]] bool is_unneeded(protocol::ReplicaId peer) const {
     return liveness_.load(std::memory_order_relaxed).unneeded_peer == get_value(peer);
@@ -63,6 +68,8 @@ class SharedStatus {
   [[nodiscard]] std::size_t get_firm_count() const { return drop_counts_.size(); }
 
  private:
+  static constexpr Duration kTimeoutResolution = std::chrono::milliseconds(20);
+
   struct alignas(8) LivenessFlags {
     bool is_live;
     bool is_recovering;
@@ -70,6 +77,7 @@ class SharedStatus {
     // kReplicaCount if there is none.
     std::uint8_t unneeded_peer;
     protocol::ReplicaId leader{};
+    std::uint16_t timeout_step_count = 0;
 
     bool operator==(const LivenessFlags&) const = default;
   };

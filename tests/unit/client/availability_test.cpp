@@ -88,6 +88,36 @@ TEST(AvailabilityTest, EvidenceAgainstTwoReplicasRefusesAfterTheGracePeriod) {
   EXPECT_EQ(measure_time_to_refusal({kSilent, kSilent, kLive}, availability), kGracePeriod);
 }
 
+constexpr Liveness kLiveWithLongInterval{.is_live = true, .extra_interval_ms = 180};
+
+Availability make_available_with_long_interval() {
+  Availability availability = make_available();
+  for (const ReplicaId replica : protocol::kReplicaIds) {
+    availability.record_report(replica, kLiveWithLongInterval, kStart);
+  }
+  return availability;
+}
+
+TEST(AvailabilityTest, OutageReportsOfOneReplicaCauseNoRefusalWithinAnAnnouncedInterval) {
+  Availability availability = make_available_with_long_interval();
+  for (Duration elapsed = 20ms; elapsed < 2s; elapsed += 20ms) {
+    availability.record_report(ReplicaId{0}, kOutage, kStart + elapsed);
+    ASSERT_TRUE(availability.is_available(kStart + elapsed)) << elapsed.count();
+    if (elapsed % 200ms != 0ms) continue;
+    availability.record_report(ReplicaId{1}, kLiveWithLongInterval, kStart + elapsed);
+    availability.record_report(ReplicaId{2}, kLiveWithLongInterval, kStart + elapsed);
+  }
+}
+
+TEST(AvailabilityTest, AnnouncedIntervalExcusesOnlySilence) {
+  Availability availability = make_available_with_long_interval();
+  EXPECT_EQ(measure_time_to_refusal({kOutage, kSilent, kSilent}, availability), 260ms);
+  EXPECT_EQ(measure_time_to_refusal({kOutage, kRecovering, kLive}, availability), 100ms);
+  availability.record_closed_link(ReplicaId{0});
+  availability.record_closed_link(ReplicaId{1});
+  EXPECT_EQ(measure_time_to_refusal({kSilent, kSilent, kLive}, availability), kGracePeriod);
+}
+
 TEST(AvailabilityTest, SingleOutageReportsAreNoEvidence) {
   Availability availability = make_available();
   availability.record_report(ReplicaId{0}, kOutage, kStart + 200ms);

@@ -72,12 +72,13 @@ TEST_F(ConnectionTableTest, QuietNetworkFirmsTakeTurnsAndDelayNoOtherLink) {
 }
 
 TEST_F(ConnectionTableTest, CountsTheNetworkLinksThatRemain) {
-  for (const bool is_network : {true, false, true}) add_firm(is_network, 0);
-  EXPECT_EQ(table.get_costly_link_count(), 2);
+  for (int firm = 0; firm < 18; ++firm) add_firm(/*is_network=*/firm != 1, 0);
   table.remove_connection(1);
-  EXPECT_EQ(table.get_costly_link_count(), 2);
+  EXPECT_TRUE(table.has_many_costly_links());
   table.remove_connection(0);
-  EXPECT_EQ(table.get_costly_link_count(), 1);
+  add_firm(/*is_network=*/false, 0);
+  EXPECT_FALSE(table.has_many_costly_links());
+  EXPECT_TRUE(table.has_many_links());
 }
 
 }  // namespace

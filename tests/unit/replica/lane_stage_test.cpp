@@ -535,6 +535,50 @@ TEST_F(LaneStageTest, ManySharedMemoryLinksKeepPreparedAcknowledgmentsAndDelayCo
   }
 }
 
+TEST_F(LaneStageTest, SpacesUnchangedReportsOfManyNetworkLinksByTheFailureTimeout) {
+  link::Listener listener(make_credentials(kReplica),
+                          {{link::NetworkEndpoint{"127.0.0.1", 0}}, {Role::kFirm}});
+  std::vector<std::unique_ptr<link::Link>> links;
+  const auto add_link = [&] {
+    const auto firm = static_cast<std::uint32_t>(links.size() % kFirmCount);
+    link::Connector connector(make_credentials({Role::kFirm, firm}),
+                              {listener.get_endpoints().front(), kReplica});
+    auto accepted = wait_for_link(listener);
+    accepted_link_ = accepted.get();
+    registry_.lend_link(std::move(accepted), channels_.lanes[0]->firm_links);
+    links.push_back(wait_for_link(connector));
+    run_until_idle();
+  };
+  const auto count_reports = [&](int round_count, Duration timeout, bool is_live = true) {
+    int report_count = 0;
+    for (int round = 0; round < round_count; ++round) {
+      const ring::Position position = accepted_link_->get_send_progress().written_end;
+      now_ += 20ms;
+      shared_status_.publish_core_status({.is_live = is_live, .timeout = timeout}, now_);
+      for (std::size_t pass = 0; pass < links.size(); ++pass) run_until_idle();
+      report_count += accepted_link_->get_send_progress().written_end != position;
+    }
+    return report_count;
+  };
+  while (links.size() < 16) add_link();
+  EXPECT_EQ(count_reports(9, 1s), 9);
+  add_link();
+  EXPECT_EQ(count_reports(9, 8ms), 9);
+  EXPECT_EQ(count_reports(19, 1s), 3);
+  EXPECT_EQ(count_reports(2, 1s, /*is_live=*/false), 1);
+
+  link::Poller client_poller;
+  client_poller.add_link(*links.back());
+  for (bool is_announced = false; !is_announced;) {
+    client_poller.poll_network();
+    for (const Liveness& report : take_responses<Liveness>(*links.back())) {
+      if (report.is_live) continue;
+      EXPECT_EQ(report.extra_interval_ms, 180);
+      is_announced = true;
+    }
+  }
+}
+
 TEST_F(LaneStageTest, ReportsLivenessToEveryLinkWhenPassesAreLong) {
   std::vector<std::unique_ptr<link::Link>> links(12);
   for (auto& link : links) link = connect_firm(1);
