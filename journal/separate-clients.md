@@ -43,7 +43,7 @@ machine, or 0.35 ms at 70% utilization, beside 0.1 ms for the commit. On separat
 | Change | By itself |
 |---|---|
 | Prepared acknowledgments on many shared-memory links. The `CommittedThrough` of a quiet link waits 100 us longer | 13.2 to 11.7 us, 14.7 to 13.3, 12.1 to 11.0. With 20 us 12.0, with 1 ms 11.6. At 3M/s nothing: 19.3 and 19.7 |
-| A liveness report without news travels with the next acknowledgment | 1.27M to 1.13M datagrams/s, in one pair of runs. No clear gain in latency |
+| A liveness report without news travels with the next acknowledgment. [Not kept](bugs/bug-reports-fill-slow-links.md) | 1.27M to 1.13M datagrams/s, in one pair of runs. No clear gain in latency |
 | A poll that only defers a batch makes no system call | 782 to 741 us, at a fixed cost |
 | Idle sender threads send the acknowledgments | See below |
 | The generator has 13 threads of 32 cores instead of 10 | See below. This is the generator's gain |
@@ -83,3 +83,18 @@ The sender threads take these requests only while their peers' bundles have none
 | The generator polls 16 or 64 clients per pass, not 4 | 733 and 766 us against 741 |
 | A lane keeps its last send of a pass for itself | 1,401 against 1,376 us |
 | Only two replicas acknowledge at once | Not built. It saves one datagram of six, and lets a liar delay two thirds of the firms by milliseconds |
+
+## 2,000 busy clients on a third of a core
+
+`test_replicas_on_one_core_serve_2000_clients` still fails. At 13 us per batch, such a replica handles 25,000 datagrams/s. One report per client every 20 ms would be 100,000, and even
+one every 200 ms is 10,000. While commits are late, each client also probes, pings over TLS and signs resends. These runs had reports 200 ms apart, and are one each, on a busy machine:
+
+| Switched off | Refused | Longest wait, s | Committed per second in the last half | Their p50, s |
+|---|---|---|---|---|
+| Nothing | 412,109 | 6.6 | Not recorded | |
+| Pings, and resends within 2 s | 687 | 9.8 | 0 to 15,000 | 0.2 to 1.0 |
+| Pings, and probes within 200 ms | 12,008 | 10.2 | 0 to 24,000 | 0.7 to 0.9 |
+| All three | 0 | 8.1 | 0 to 36,000 | 0.5 to 0.6 |
+
+So no single mechanism is the cause, and without all three the waits still exceed the test's 1 s. The socket drops datagrams, and nothing limits the batches of all clients together:
+the batch cost defers a batch for 4 ms at most, where this replica needs over 100 ms. A fix has to let a lane slow batches, probes, pings and resends alike.
