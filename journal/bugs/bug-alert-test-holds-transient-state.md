@@ -9,3 +9,5 @@ bursts. A scrape in that interval showed different session counts, and the alert
 fails the test, and so does any unexpected increase of a counter, because the next scrape contains it.
 
 **Tests.** `test_alerts.py`.
+
+**Review,** by a model that did not write the change: the retry hid a transient `SlotlogDiskFull`, which has no `for`. That alert now fails the test at once.

@@ -1,7 +1,6 @@
 """The alert rules, evaluated on what the replicas of a running cluster emit."""
 
 import re
-import shutil
 import time
 
 import pytest
@@ -89,7 +88,7 @@ def test_a_reinstalled_host_without_its_engine_fires(cluster: Cluster) -> None:
     recorder.check_alerts(set())
     engines[2].terminate()
     cluster.stop_nodes("replica-2")
-    shutil.rmtree(cluster.directory / "replica-2" / "engine")
+    cluster.remove_engine_directory(2)
     cluster.start_nodes("replica-2")
     cluster.wait_until_healthy("--ignore", "engines")
     recorder.check_alerts({"SlotlogEngineAbsent"})

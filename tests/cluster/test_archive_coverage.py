@@ -172,7 +172,7 @@ def test_log_with_engines_is_neither_healthy_nor_archived_without_them(cluster: 
     commit_fills(exchange)
     exchange.stop_engines(*REPLICA_IDS)
     for engine_id in REPLICA_IDS:
-        shutil.rmtree(exchange.get_directory(engine_id))
+        exchange.cluster.remove_engine_directory(engine_id)
     wait_until(lambda: not cluster.get_status()["engines"], "no replica reports an engine")
     assert_failure(cluster.run_command("wait-healthy", "--timeout", 1), 1, "the log has engines")
     cluster.read_output("wait-healthy", "--ignore", "engines")

@@ -199,7 +199,7 @@ def test_engines_continue_after_two_replicas_trimmed_without_them(cluster: Clust
     exchange.wait_for_value("snapshot_index", 100, *REPLICA_IDS)
     exchange.stop_engines(1, 2)
     for engine_id in (1, 2):
-        shutil.rmtree(exchange.get_directory(engine_id))
+        exchange.cluster.remove_engine_directory(engine_id)
 
     def is_trimmed() -> bool:
         cluster.commit_orders(50, payload_size=1000)
@@ -258,7 +258,7 @@ def test_output_survives_the_loss_of_engine_files(cluster: Cluster,
     for host_ids in host_groups:
         exchange.stop_engines(*host_ids)
         for host_id in host_ids:
-            shutil.rmtree(exchange.get_directory(host_id))
+            exchange.cluster.remove_engine_directory(host_id)
         exchange.start_engines(*host_ids)
         exchange.wait_for_value("restored_index", 1, *host_ids)
         cluster.wait_until_healthy()
@@ -342,7 +342,7 @@ def test_every_host_is_replaced_while_the_same_firms_trade(cluster: Cluster,
         for host_id in REPLICA_IDS:
             exchange.kill_engines(host_id)
             cluster.kill_nodes(f"replica-{host_id}")
-            shutil.rmtree(exchange.get_directory(host_id))
+            exchange.cluster.remove_engine_directory(host_id)
             prepare_replacement(cluster, f"replica-{host_id}")
             exchange.start_host(host_id)
             cluster.read_output("wait-healthy", "--timeout", 55)
@@ -361,7 +361,7 @@ def test_two_wiped_engines_with_new_keys_fetch_all_output(cluster: Cluster,
     for engine_id in REPLICA_IDS:
         cluster.read_output("rotate-key", f"engine-{engine_id}")
     for engine_id in (0, 1):
-        shutil.rmtree(exchange.get_directory(engine_id))
+        exchange.cluster.remove_engine_directory(engine_id)
     exchange.start_engines(*REPLICA_IDS)
     cluster.wait_until_healthy()
     exchange.stop_engines(2)

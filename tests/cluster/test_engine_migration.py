@@ -30,7 +30,7 @@ def test_one_upgraded_engine_supplies_two_wiped_ones(cluster: Cluster, version: 
     for engine in engines:
         assert engine.terminate() == 0
     for engine_id in (0, 1):
-        shutil.rmtree(Exchange(cluster).get_directory(engine_id))
+        cluster.remove_engine_directory(engine_id)
         cluster.read_output("rotate-key", f"engine-{engine_id}")
     engines = start_recording_engines(cluster)
     wait_until(lambda: all("restored snapshot" in engine.read_stderr() for engine in engines),

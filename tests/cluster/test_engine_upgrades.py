@@ -74,7 +74,7 @@ class Exchange:
             if how != "kill":
                 self.cluster.remove_shared_memory(f"engine-{replica_id}")
             if how == "wipe":
-                shutil.rmtree(self.cluster.directory / f"replica-{replica_id}" / "engine")
+                self.cluster.remove_engine_directory(replica_id)
 
     def wait_until_running(self) -> None:
         wait_for_states(self.cluster, *["running"] * 3)

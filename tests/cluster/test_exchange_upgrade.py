@@ -1,7 +1,6 @@
 """A replay of the example exchange reproduces the output that an earlier release delivered."""
 
 import re
-import shutil
 from pathlib import Path
 
 import pytest
@@ -53,7 +52,7 @@ def start_upgraded_cluster(cluster: Cluster, version: str) -> str:
 def test_wiped_engine_keeps_delivered_output(cluster: Cluster, version: str) -> None:
     delivered = start_upgraded_cluster(cluster, version)
     exchange = Exchange(cluster)
-    shutil.rmtree(exchange.get_directory(2))
+    exchange.cluster.remove_engine_directory(2)
     assert read_firm_output(exchange) == delivered
 
 
@@ -102,7 +101,7 @@ def test_wiped_engines_keep_delivered_output(cluster: Cluster, version: str) -> 
     delivered = start_upgraded_cluster(cluster, version)
     exchange = Exchange(cluster)
     for engine_id in (1, 2):
-        shutil.rmtree(exchange.get_directory(engine_id))
+        exchange.cluster.remove_engine_directory(engine_id)
     index = LAST_LEGACY_INDEXES[version]
     assert_engines_wait(exchange, 1, 2)
     store_legacy_index(exchange, 1, index)
@@ -115,7 +114,7 @@ def test_wiped_engines_do_not_replay_by_the_legacy_index_of_a_liar(cluster: Clus
     exchange = Exchange(cluster)
     store_legacy_index(exchange, 0, 0)
     for engine_id in (1, 2):
-        shutil.rmtree(exchange.get_directory(engine_id))
+        exchange.cluster.remove_engine_directory(engine_id)
     assert_engines_wait(exchange, 1, 2)
     for engine_id in (1, 2):
         store_legacy_index(exchange, engine_id, LAST_LEGACY_INDEXES["0.2.0"])
@@ -141,7 +140,7 @@ def test_wiped_engine_ignores_a_legacy_index_while_a_peer_is_down(cluster: Clust
     start_upgraded_cluster(cluster, "0.2.0")
     exchange = Exchange(cluster)
     store_legacy_index(exchange, 0, 0)
-    shutil.rmtree(exchange.get_directory(1))
+    exchange.cluster.remove_engine_directory(1)
     exchange.start_engines(0)
     exchange.wait_for_equal_states(0)
     exchange.start_engines(1)
@@ -154,7 +153,7 @@ def test_restarted_engines_keep_a_stated_legacy_index(cluster: Cluster) -> None:
     delivered = start_upgraded_cluster(cluster, "0.2.0")
     exchange = Exchange(cluster)
     for engine_id in REPLICA_IDS:
-        shutil.rmtree(exchange.get_directory(engine_id))
+        exchange.cluster.remove_engine_directory(engine_id)
     assert_engines_wait(exchange, *REPLICA_IDS)
     for engine_id in (0, 1):
         store_legacy_index(exchange, engine_id, LAST_LEGACY_INDEXES["0.2.0"])
@@ -175,7 +174,7 @@ def close_day_and_wipe_engines(exchange: Exchange, has_single_copy: bool = False
     exchange.cluster.read_output("close-day")
     exchange.stop_engines(*REPLICA_IDS)
     for engine_id in REPLICA_IDS:
-        shutil.rmtree(exchange.get_directory(engine_id))
+        exchange.cluster.remove_engine_directory(engine_id)
 
 
 @pytest.mark.parametrize("transport", ["shm"])

@@ -98,7 +98,7 @@ def test_output_sequences_pass_32_bits(cluster: Cluster) -> None:
     cluster.read_output("snapshot")
     for engine in engines:
         engine.kill()
-    shutil.rmtree(cluster.directory / "replica-2" / "engine")
+    cluster.remove_engine_directory(2)
     for replica_id in (1, 2):
         start_engine(cluster, replica_id)
     assert gateway.log_in(firm=0, sequence=LIMIT + 1).read_messages(9) == accepted[11:]

@@ -1,7 +1,6 @@
 """Markets that a released version wrote open whole in this one."""
 
 import json
-import shutil
 
 import pytest
 
@@ -21,7 +20,7 @@ def test_released_market_continues(cluster: Cluster, archive_name: str) -> None:
     extract_market(cluster, archive_name)
     market = Market(cluster)
     record = json.loads((cluster.directory / "record.json").read_text())
-    shutil.rmtree(cluster.directory / "replica-2" / "engine")
+    cluster.remove_engine_directory(2)
     start_partition(cluster, 0)
     start_partition(cluster, 1, tuple(node for node in NODES if not node.endswith("-1")))
     cluster.nodes["spare-0"] = cluster.start_command("spare", "--id", 0, "--partition", 1)

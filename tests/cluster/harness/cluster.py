@@ -119,6 +119,11 @@ class Cluster:
                 for path in Path("/dev/shm").glob(f"slotlog-{cluster_id}-{self.directory_hash}*")
                 if node in path.name]
 
+    def remove_engine_directory(self, replica_id: int) -> None:
+        """Atomic, because a running replica also deletes files there."""
+        path = self.directory / f"replica-{replica_id}" / "engine"
+        shutil.rmtree(path.rename(self.log_directory / "removed-engine"), ignore_errors=True)
+
     def remove_shared_memory(self, node: str = "") -> None:
         for path in self.list_shared_memory_files(node):
             path.unlink()

@@ -1,6 +1,5 @@
 """The engines beside the three replicas."""
 
-import shutil
 from abc import ABC, abstractmethod
 from typing import Any
 
@@ -62,7 +61,7 @@ class EngineSet(ABC):
 
     def wipe_engine(self, replica_id: int) -> None:
         self.kill_engine(replica_id)
-        shutil.rmtree(self._cluster.directory / f"replica-{replica_id}" / "engine")
+        self._cluster.remove_engine_directory(replica_id)
 
     def _check_programs_are_running(self) -> None:
         for process in self._running_engines.values():

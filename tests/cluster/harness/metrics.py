@@ -17,6 +17,8 @@ PHASE_MINUTES = 7
 SAMPLES_PER_MINUTE = 4
 # The shortest `for` of the rules.
 MIN_PENDING_SECONDS = 15
+# The rules on a gauge that have no `for`.
+IMMEDIATE_ALERTS = {"SlotlogDiskFull"}
 
 
 def run_checker(*command: object, stdin: str = "") -> str:
@@ -54,6 +56,7 @@ class AlertRecorder:
         """
         deadline = time.monotonic() + MIN_PENDING_SECONDS
         while (alerts := self.list_alerts()) != expected and time.monotonic() < deadline:
+            assert not IMMEDIATE_ALERTS & (alerts - expected), alerts
             self._scrapes.pop()
         assert alerts == expected
 
