@@ -116,6 +116,7 @@ campaign: configure-release
 	  tests/cluster/load_campaign.py tests/cluster/saturation_campaign.py \
 	  tests/cluster/repair_campaign.py tests/cluster/promise_campaign.py \
 	  tests/cluster/rejoin_campaign.py \
+	  tests/cluster/path_fault_campaign.py \
 	  -rP --load-rate $(RUN_RATE) --campaign-seed $(SEED)
 
 build-packages test-packages: %-packages:

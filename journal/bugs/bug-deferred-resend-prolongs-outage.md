@@ -7,3 +7,5 @@
 - **Fix:** The watch lasts 3 s, like the connection. That gave 13 of 48, beside 10 of 48 for the code without deferral
   and 18 of 48 without this fix. All runs were on a busy host, where a late probe reply can end the watch.
 - **Test:** `DatagramPathTest.DatagramsReplaceAStreamAfterALongOutageWithoutNewOutput`.
+- **Since then:** with the present datagram path, no order waited over 170 ms after any of 24 such cuts, with shared or separate links.
+  `test_orders_commit_soon_after_a_cut_of_the_clients_links` keeps the bound.

@@ -16,6 +16,8 @@ while links between the same hosts used datagrams and resumed at once. After an 
 
 The second fix also covers slots that the ring overwrote while TLS was behind. The peer used to wait for them, as nothing announced the skip.
 
+Those fixes [left the delay](bug-fetch-waits-for-a-lost-request.md), whose cause lay elsewhere.
+
 **Tests.** `SlotsThatAStalledStreamHoldsAreRepeated`, `SlotsThatWereOverwrittenBeforeTheTestPassedAreSkipped`,
 `PathThatDropsLargeDatagrams...` and `ALinkThatConnectedAtAnotherMtuIsNotBundled` failed before. The third cause has no test, because it needs a
 delaying router. Behind one, a cluster that started with a round trip of 3 ms opened no link's UDP socket after the delay had ended, and now does.

@@ -43,6 +43,8 @@ void Core::handle_signature_job(const SignatureJob& job) {
 void Core::handle_link_event(ReplicaId peer, LinkEvent event) {
   if (event == LinkEvent::kClosed) {
     components_->detector.handle_disconnect(peer);
+  } else if (event == LinkEvent::kNewLogLink) {
+    components_->catch_up.handle_new_link(peer);
   } else {
     components_->context.report_fault(peer, "it forged a ring record");
   }

@@ -17,6 +17,8 @@ enum class LinkEvent : std::uint8_t {
   kClosed,
   // The peer wrote a ring record that no correct writer produces.
   kForgedRecord,
+  // The link that carries fetched batches has connected, perhaps in place of an earlier one.
+  kNewLogLink,
 };
 
 // One replica's agreement logic, with no I/O, thread or clock. One pass of its driver is

@@ -30,6 +30,7 @@ class CatchUp {
   void handle_checkpoint(ReplicaId source, const CheckpointCertificate& certificate) {
     get_fetch(source).handle_checkpoint(certificate);
   }
+  void handle_new_link(ReplicaId peer) { get_fetch(peer).handle_new_link(); }
   void advance_fetch();
   [[nodiscard]] FetchProgress get_progress() const;
   // The log lacks more orders than the lanes can hold, so it will fetch those that arrive now.

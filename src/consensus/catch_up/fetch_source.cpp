@@ -78,6 +78,11 @@ void FetchSource::cancel_requests() {
   has_filled_budget_ = false;
 }
 
+void FetchSource::handle_new_link() {
+  cancel_requests();
+  read_timeout_.reset_delay();
+}
+
 // The budget adapts so that two requests occupy the link for a fraction of the timeout, yet cover
 // its round trip.
 void FetchSource::measure_request(const Request& request) {

@@ -38,6 +38,9 @@ class FetchSource {
   // Ends the oldest request. Returns true if it asked for a specific batch and got nothing.
   bool finish_request(bool is_answered);
   void cancel_requests();
+  // The outstanding requests were lost with the previous link, whose timeouts say nothing about the
+  // peer's disk.
+  void handle_new_link();
   // The responses to the outstanding requests are not needed. They still complete the measurement.
   void abandon_requests() { is_abandoned_ = true; }
   [[nodiscard]] bool is_abandoned() const { return is_abandoned_; }

@@ -42,6 +42,7 @@ class PeerFetch {
   void add_confirmation(const Position& position) {
     fetched_.add_confirmation(source_.get_other_peer(), position);
   }
+  void handle_new_link() { source_.handle_new_link(); }
   // Forgets the peer's claims that staged batches are committed.
   void clear_commit_claims() { fetched_.clear_committers(); }
 

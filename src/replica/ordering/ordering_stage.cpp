@@ -119,6 +119,10 @@ void OrderingStage::handle_received(ReplicaId peer, const DigestedResponse& dige
   core_->handle_fetch_response(peer, digested.response, crypto::cast_to_digests(digested.digests));
 }
 
+void OrderingStage::handle_received(ReplicaId peer, NewLogLink /*notice*/) {
+  core_->handle_link_event(peer, consensus::LinkEvent::kNewLogLink);
+}
+
 std::size_t OrderingStage::read_memnode(MemnodeId node) {
   const LinkLease& link = links_.memnodes[node];
   std::size_t record_count = 0;

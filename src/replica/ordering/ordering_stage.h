@@ -30,6 +30,7 @@ class OrderingStage final : public Stage {
   std::size_t read_peer(PeerChannel& channel);
   void handle_received(protocol::ReplicaId peer, ByteSpan message);
   void handle_received(protocol::ReplicaId peer, const DigestedResponse& digested);
+  void handle_received(protocol::ReplicaId peer, NewLogLink notice);
   std::size_t read_memnode(protocol::MemnodeId node);
   void prefetch_inputs() const;
   std::size_t read_lane_reports();

@@ -92,8 +92,10 @@ struct DigestedResponse {
   ByteSpan digests;
 };
 
-// An encoded PeerMessage, or a FetchResponse that the log service has hashed.
-using ReceivedMessage = std::variant<ByteSpan, DigestedResponse>;
+struct NewLogLink {};
+
+// An encoded PeerMessage, a FetchResponse that the log service has hashed, or news of its link.
+using ReceivedMessage = std::variant<ByteSpan, DigestedResponse, NewLogLink>;
 // An order's digest is less than twice the size of the smallest order.
 inline constexpr std::size_t kMaxReceivedMessageSize = 3 * protocol::kMaxPeerMessageSize;
 

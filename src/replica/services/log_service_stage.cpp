@@ -106,6 +106,11 @@ std::size_t LogServiceStage::send_to_peer(PeerChannel& channel) {
   const link::Link* previous_link = std::exchange(previous_links_[channel.peer], current_link);
   // A liar's queued requests would otherwise delay those of its successor.
   const bool has_link_ended = previous_link != nullptr && previous_link != current_link;
+  // A full queue holds responses, so the fetch is not waiting for a lost one.
+  if (link && previous_link != current_link && channel.received.has_room(kMaxReceivedMessageSize)) {
+    channel.received.push_message<ReceivedMessage>(NewLogLink{});
+    channels_->ordering.poller->wake();
+  }
   const auto send = [&](ByteSpan message) { send_message(channel.peer, message); };
   const auto serve_request = [&](ByteSpan request) {
     if ((has_link_ended || !link) && consensus::LogService::is_log_request(request)) return;

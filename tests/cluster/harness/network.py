@@ -106,6 +106,10 @@ class Network:
             run_ip(f"netns exec {self._get_namespace(name)} tc qdisc add dev {device} root tbf "
                    f"rate {megabits_per_second}mbit burst 16k latency 100ms")
 
+    def set_mtu(self, host: int, byte_count: int) -> None:
+        """Longer packets to the host are dropped silently."""
+        run_ip(f"-n {self._get_namespace(host)} link set eth0 mtu {byte_count}")
+
     def _count_bytes(self, host: int, direction: str) -> int:
         command = ["ip", "-n", self._get_namespace(host), "-json", "-stats", "link", "show", "eth0"]
         return int(json.loads(subprocess.check_output(command))[0]["stats64"][direction]["bytes"])

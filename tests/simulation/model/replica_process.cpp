@@ -77,7 +77,12 @@ void ReplicaProcess::receive_due_timer(LogIndex applied_index) {
 void ReplicaProcess::close_link(ReplicaId peer) {
   if (!is_running() || peer == id_) return;
   trace_event(fmt::format("sees its link to r{} close", get_value(peer)));
-  memory_->closed_links.push_back(peer);
+  memory_->link_events.emplace_back(peer, consensus::LinkEvent::kClosed);
+  request_pass();
+}
+
+void ReplicaProcess::replace_log_link(ReplicaId peer) {
+  memory_->link_events.emplace_back(peer, consensus::LinkEvent::kNewLogLink);
   request_pass();
 }
 
@@ -154,8 +159,8 @@ bool ReplicaProcess::divert_message(Envelope& envelope) {
 void ReplicaProcess::run_pass(std::deque<Envelope>& inbox) {
   consensus::Core& core = *memory_->core;
   core.set_time(get_time(), kWallTimeOrigin + get_time().time_since_epoch() + clock_offset_);
-  for (const ReplicaId peer : std::exchange(memory_->closed_links, {})) {
-    core.handle_link_event(peer, consensus::LinkEvent::kClosed);
+  for (const auto& [peer, event] : std::exchange(memory_->link_events, {})) {
+    core.handle_link_event(peer, event);
   }
   for (; !inbox.empty(); inbox.pop_front()) handle_message(inbox.front());
   for (const auto& [lane, report] : std::exchange(memory_->lane_reports, {})) {

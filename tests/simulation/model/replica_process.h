@@ -52,6 +52,8 @@ class ReplicaProcess final : public Process,
 
   // The next pass reports that the link to `peer` has closed, if the process is running.
   void close_link(protocol::ReplicaId peer);
+  // Requires that the replica is running.
+  void replace_log_link(protocol::ReplicaId peer);
 
   // Nothing if the process is not running.
   [[nodiscard]] std::optional<consensus::Status> get_status() const;
@@ -80,7 +82,7 @@ class ReplicaProcess final : public Process,
     std::unique_ptr<fetch::Fetcher> fetcher;
     std::unique_ptr<consensus::CheckpointTransfer> transfer;
     protocol::PerReplica<consensus::LogService> log_services;
-    std::vector<protocol::ReplicaId> closed_links;
+    std::vector<std::pair<protocol::ReplicaId, consensus::LinkEvent>> link_events;
     std::optional<protocol::LogIndex> due_timer;
     std::vector<consensus::SignatureJob> finished_jobs;
     protocol::Liveness liveness;

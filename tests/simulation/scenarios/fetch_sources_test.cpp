@@ -60,6 +60,20 @@ TEST_P(FetchSources, RecoveringPeerDiscardsNoProgress) {
   }
 }
 
+// The peers answer pings, so each timeout doubles the next.
+TEST_P(FetchSources, FetchResumesAtOnceOnANewLink) {
+  start_cluster();
+  run_follower_outage();
+  drop_messages<FetchResponse>([](const Envelope&, const FetchResponse&) { return true; });
+  get_replica(kFollower).start_process();
+  cluster_->run_for(3s);
+  const std::uint64_t batch_count = cluster_->world.checker.get_batch_count();
+  ASSERT_FALSE(cluster_->has_replicated(batch_count));
+  get_network().heal_links();
+  get_replica(kFollower).replace_log_link(kLeader);
+  EXPECT_TRUE(cluster_->run_until([&] { return cluster_->has_replicated(batch_count); }, 200ms));
+}
+
 TEST_P(FetchSources, EmptyResponsesDiscardNoProgress) {
   for (const ReplicaId liar : {kLeader, kOtherFollower}) {
     start_cluster(liar, {"empty-catch-up"});
