@@ -10,11 +10,34 @@ In each case two runs give the deciding process the same inputs, and need differ
 |---|---|---|
 | A void `add-firm` of 0.3.0 leaves a valid key | `init` created that firm. With the 0.3.0 program, `init --firms 3` and `add-firm` gave the same `cluster.toml` and key files as `init --firms 4`, apart from the random values. Only the void entry differed | `added_firms`, which the upgrade asks for |
 | A copy without a logged build needs `accept-build` | The first site ran another build. The copy ends before any engine's record, so it has no build, digest or output to compare a replay with | Engines that serve nothing until a standby has their record, so that a lost standby stops the exchange |
-| A command within the standby's lag is void after a failover | The command was never given. Nothing of it has reached the second site | A command that fails without the standby. That would report the risk, but the site could still be lost before the copy, and the replicas do not know whether a standby should exist |
 | A restored machine image forks the log beside a lagging host | The host stopped at the time of the image, and the third host failed then too, before any later order. The restored host and the lagging one must continue there, because only one host is down | A counter outside the image, such as a hypervisor's generation id. A wall clock shows only a downtime |
 | Partition 0 is recovered from a backup that precedes `add-partition` | The cluster never became a market. Log, `cluster.toml` and directory are equal, and the added partition's address is unknown | The current directory, which the procedure asks for. Starting every recovery halted does not help, because `resume` has the same inputs |
 | A partition that missed a suspension serves the firm when it returns | No suspension was given. Partitions have no links to each other, and the command has exited with 1 | A partition that trades only while it hears the others, which gives up their independence. A restart is no signal, because a network fault has the same effect |
-| A clock that is a little ahead at boot expires segments early | The host was down for that long | A second source of time. The log's timestamps help only if the other clocks are right, and then the other replicas still have the entries |
+
+## A fix exists, at a cost
+
+Neither is built or tested.
+
+| Case | Fix | Cost |
+|---|---|---|
+| A clock that is a little ahead at boot expires segments early | Store the monotonic run time, and count only that as a segment's age | A downtime no longer counts, so segments stay that much longer |
+| A command within the standby's lag is void after a failover | An option with which a command reports success only once the standby has its entry | Each such command waits for the standby, and has an unknown outcome while that is down. It cannot be the default, because the replicas do not know whether a standby should exist |
+
+## A client that is not polled during a halt
+
+If the engines answer no halted orders, such a `Client` accepts an order that commits after the resume.
+
+One attempt was reverted: `submit()` polled once if no order was outstanding and the last poll was 50 ms old. Its test passed, but an independent test by a model found these faults. The causes of the last three are from reading.
+
+| Trigger | Result | Cause |
+|---|---|---|
+| A `MarketClient` is not polled from a halt until after `close-day` has moved a key | The key committed in its former partition, which was a new fault (reproduction `idle_market_client_uses_outdated_map`) | It checks its map before `Client::submit()`, whose poll then read the resume |
+| The halt is 25 s old, on shared memory | The order committed after the resume (`idle_client_misses_overwritten_halt`) | Liveness reports had overwritten the halt in the response ring |
+| The client is idle for 60 s, on the network | The same (`idle_client_misses_halt`) | The newest reports were probably still at the sender |
+| Two replicas restart in turn | The same | The links were closed, and the old reports still counted |
+
+It also made `submit()` read the clock and allocate. One poll cannot show that a report is recent. A fix must refuse orders after a pause until two replicas have answered a new request,
+which adds a round trip and a refusal to the first order of a client that polls rarely.
 
 ## A gateway without the current gateway key
 

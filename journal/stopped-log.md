@@ -41,7 +41,7 @@ Only the waits at empty links add up over blocks. A sum of the time spent readin
 
 | Case | Why |
 |---|---|
-| A client with [outstanding orders](bugs/bug-idle-client-accepts-order-in-halt.md) that is not polled during `halt` commits an order after `resume` | Dropping it needs a new generation, because a liar may hold a signed resend. That would end the sessions and give unknown outcomes whenever a host stalls during a halt, which `test_halt_under_load_is_one_position_for_all_firms` forbids. A session that names its `trading_day` commits nothing after the close |
+| A client that is [not polled](remaining-losses.md#a-client-that-is-not-polled-during-a-halt) during `halt` commits an order after `resume` | Dropping it needs a new generation, because a liar may hold a signed resend. That would end the sessions and give unknown outcomes whenever a host stalls during a halt, which `test_halt_under_load_is_one_position_for_all_firms` forbids. A session that names its `trading_day` commits nothing after the close |
 | Silences towards two followers within five failure timeouts combine into a disconnect | A follower cannot tell a late cut from a liar's, and a shorter bound would replace correct leaders |
 | A direct firm that equivocates costs one retraction | The leader proposes before any follower has compared versions. That is the purpose of direct proposals |
 | Quorum readers need three equal logs after a power loss everywhere | [The examined rules](bugs/bug-power-loss-blocks-readers.md) can end a read early, or admit a rotated key |

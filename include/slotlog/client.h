@@ -162,8 +162,7 @@ class Client {
   void release_session(SessionHandle session);
 
   // Copies `payload`, and never blocks or allocates. The order reaches the replicas at the next
-  // flush() at the latest, and at the next poll() or wait() unless that defers it. A Client without
-  // outstanding orders that has not been polled for 50 ms first polls once, which may allocate.
+  // flush() at the latest, and at the next poll() or wait() unless that defers it.
   [[nodiscard]] SubmitStatus submit(SessionHandle session, std::span<const std::byte> payload,
                                     std::uint64_t user_data = 0);
   void flush();

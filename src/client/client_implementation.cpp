@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <random>
 
-#include "base/assertion.h"
 #include "config/config_file.h"
 #include "config/key_file.h"
 #include "config/layout.h"
@@ -26,8 +25,6 @@ constexpr Duration kMaxMaintenancePeriod = std::chrono::milliseconds(12);
 constexpr Duration kMaintenancePeriodPerGroup = std::chrono::microseconds(100);
 // How long a new client waits for replicas that neither answer nor refuse.
 constexpr Duration kConnectTimeout = std::chrono::seconds(5);
-// `slotlog halt` logs begin_halt at least twice this long before the halt.
-constexpr Duration kMaxReportAge = std::chrono::milliseconds(50);
 
 void check_session_number(const SessionOptions& options, client::SessionNumberSet own_numbers) {
   if (!options.number) return;
@@ -166,7 +163,6 @@ void Client::Implementation::release_session(SessionHandle handle) {
 
 SubmitStatus Client::Implementation::submit_order(SessionHandle handle, ByteSpan payload,
                                                   std::uint64_t user_data) {
-  if (submitting_sessions_.empty()) read_missed_reports();
   LinkedSession& linked = get_linked_session(handle);
   linked.prefetch_members();
   client::Session& session = linked.get_session();
@@ -184,34 +180,16 @@ SubmitStatus Client::Implementation::submit_order(SessionHandle handle, ByteSpan
   return SubmitStatus::kAccepted;
 }
 
-// An order that is accepted in ignorance of a halt would commit after the resume. Without
-// outstanding orders, the pass adds no outcome to those that the caller may be reading.
-void Client::Implementation::read_missed_reports() {
-  const MonotonicTime now = Clock::now();
-  const auto has_orders = [](const std::shared_ptr<LinkedSession>& linked) {
-    return linked && linked->get_session().get_outstanding_count() > 0;
-  };
-  if (now - last_pass_time_ < kMaxReportAge || std::ranges::any_of(sessions_, has_orders)) return;
-  const std::size_t outcome_count = context_.outcomes.size();
-  poll_groups(now);
-  SLOTLOG_ASSERT(context_.outcomes.size() == outcome_count);
-  unreported_change_count_ = context_.status_change_count;
-}
-
 void Client::Implementation::flush_links() {
   for (LinkGroup* group : polled_groups_) group->flush_links();
 }
 
 std::size_t Client::Implementation::run_pass(MonotonicTime now) {
   reserve_outcomes();
-  return poll_groups(now);
-}
-
-std::size_t Client::Implementation::poll_groups(MonotonicTime now) {
   const Duration pause = context_.availability.omit_own_pause(now);
   if (start_up_deadline_ != MonotonicTime::max() && last_pass_time_ < start_up_deadline_)
     start_up_deadline_ += pause;
-  context_.status_change_count = std::exchange(unreported_change_count_, 0);
+  context_.status_change_count = 0;
   std::size_t work_count = submitting_sessions_.size();
   for (LinkGroup* group : polled_groups_) group->flush_due_output(now);
   for (LinkedSession* linked : submitting_sessions_) linked->get_session().start_new_orders(now);

@@ -53,9 +53,6 @@ class Client::Implementation {
 
  private:
   std::size_t run_pass(MonotonicTime now);
-  // A pass that keeps the previous outcomes.
-  std::size_t poll_groups(MonotonicTime now);
-  void read_missed_reports();
   // The numbers of the sessions of `firm` that have not ended.
   [[nodiscard]] client::SessionNumberSet list_session_numbers(protocol::FirmId firm) const;
   void start_session(SessionHandle handle, client::LinkGroup& group,
@@ -88,8 +85,6 @@ class Client::Implementation {
   MonotonicTime last_pass_time_{};
   // From the last pass of one poll or wait to the start of the next, in which outcomes go unread.
   Duration call_interval_{};
-  // The status changes that submit_order() has read, which the next pass reports.
-  std::size_t unreported_change_count_ = 0;
 
   std::vector<std::unique_ptr<client::LinkGroup>> groups_;
   // Keeps the sessions on few pages. The heap would put each between its own large buffers.
