@@ -11,6 +11,9 @@ namespace slotlog::engine {
 namespace {
 
 constexpr std::size_t kMaxDamageReportCount = 64;
+// Each post wakes the writer, which costs the caller a system call and can displace a polling
+// thread.
+constexpr std::size_t kMinPostedBytes = 256 * kKibibyte;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 constexpr Duration kErrorReportInterval = std::chrono::seconds(1);
 
@@ -22,6 +25,7 @@ OutputFiles::OutputFiles(Context& context, const StoredOutput& stored,
 
 void OutputFiles::restart_chain(std::uint64_t index, std::uint64_t restore_number,
                                 const ObjectDigest& output) {
+  post_blocks();
   const auto segment = std::make_shared<OpenSegment>(index + 1, restore_number);
   {
     const std::lock_guard lock(mutex_);
@@ -44,13 +48,23 @@ void OutputFiles::restart_chain(std::uint64_t index, std::uint64_t restore_numbe
 
 void OutputFiles::append_block(OutputId output_id, std::shared_ptr<const OutputBlock> block) {
   backlog_bytes_ += block->records.size();
-  boost::asio::post(writer_, [this, output_id, block = std::move(block)] {
-    buffered_blocks_.push_back(segment_writer_->append_block(output_id, *block));
-    if (segment_writer_->is_buffer_full()) write_buffer();
+  unposted_bytes_ += block->records.size();
+  unposted_blocks_.emplace_back(output_id, std::move(block));
+  if (unposted_bytes_ >= kMinPostedBytes) post_blocks();
+}
+
+void OutputFiles::post_blocks() {
+  unposted_bytes_ = 0;
+  boost::asio::post(writer_, [this, blocks = std::exchange(unposted_blocks_, {})] {
+    for (const auto& [output_id, block] : blocks) {
+      buffered_blocks_.push_back(segment_writer_->append_block(output_id, *block));
+      if (segment_writer_->is_buffer_full()) write_buffer();
+    }
   });
 }
 
 void OutputFiles::finish_segment(std::uint64_t index, bool ends_chain) {
+  post_blocks();
   std::shared_ptr<OpenSegment> next;
   {
     const std::lock_guard lock(mutex_);

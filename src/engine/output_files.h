@@ -53,6 +53,7 @@ class OutputFiles {
                                         std::shared_ptr<TableCache> cache);
 
  private:
+  void post_blocks();
   void write_buffer();
   [[nodiscard]] std::optional<StoredOutput::BlockRead> find_block(OutputId output_id,
                                                                   std::uint64_t sequence,
@@ -70,6 +71,10 @@ class OutputFiles {
   std::mutex mutex_;
   // Oldest first. One expires when the store lists it.
   std::deque<std::weak_ptr<OpenSegment>> open_segments_;
+
+  // The caller's. They have been appended, but not yet passed to the writer.
+  std::vector<std::pair<OutputId, std::shared_ptr<const OutputBlock>>> unposted_blocks_;
+  std::size_t unposted_bytes_ = 0;
 
   // The writer's.
   std::shared_ptr<OpenSegment> segment_;
