@@ -51,10 +51,15 @@ def test_output_bytes_counts_the_files_that_exist(cluster: Cluster) -> None:
     exchange.stop_engines(*REPLICA_IDS)
     path.unlink()
     exchange.start_engines(0)
-    wait_until(lambda: cluster.get_status()["engines"][0]["state"] == "lagging"
-               and cluster.get_status()["engines"][0]["snapshot_bytes"] > 0,
-               "engine-0 awaits the segment")
-    assert get_output_bytes(0) == 0
+    # One report decides, because the engine later recomputes the segment.
+    engine = {}
+
+    def awaits_segment() -> bool:
+        engine.update(cluster.get_status()["engines"][0])
+        return engine["state"] == "lagging" and engine["snapshot_bytes"] > 0
+
+    wait_until(awaits_segment, "engine-0 awaits the segment")
+    assert engine["output_bytes"] == 0
     exchange.stop_engines(0)
 
 
