@@ -99,3 +99,5 @@ It falls behind only without retention, when tmpfs needs ever more pages, which 
   The engine and the reader add 10 us, so no change to them reaches 42. That needs a sender thread per peer and fewer rounds, or a cheaper send.
 - **A gateway's p99 under 20 ms with steal: missed.** The rate holds. The remaining tail precedes the leader's timestamp. After a pause of 15 ms the one lane is never idle, and the backlog takes about 25 ms more to drain,
   with a p99 of 30 to 36 ms. A slice of `steal_cycles` lasts up to 20 ms, and the kernel left a polling thread preempted for 18 ms beside five idle cores.
+- **`AF_XDP` on few cores: not fixed.** On 24 cores its answer had a p50 of 1.5 ms and a p99 of 283 ms, and with `cores_per_sender_thread = 0` 0.33 and 0.89 ms. Each virtual host takes the whole machine for its own,
+  so nine sender threads spin and no core is idle. These single runs preceded the sender threads' [budget for stalls](recovery-after-stalls.md#sender-threads).
