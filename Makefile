@@ -107,7 +107,7 @@ mutations: configure-release
 campaign: configure-release
 	cmake --build --preset release -j $(JOBS) \
 	  --target slotlog slotlog-adversary slotlog-faulty-client recording_engine record_output \
-	  load_engine record_answers record_load offset_clock matching_engine
+	  load_engine record_answers record_load offset_clock matching_engine steal_cycles
 	$(PYTHON) -m pytest tests/cluster/spare_campaign.py -n $(CLUSTER_JOBS) --stream-rate 1000
 	$(PYTHON) -m pytest tests/cluster/fault_campaign.py tests/cluster/test_checker.py \
 	  -n $(CLUSTER_JOBS) --stream-rate 1000 --campaign-seed $(SEED)
@@ -116,7 +116,7 @@ campaign: configure-release
 	  tests/cluster/load_campaign.py tests/cluster/saturation_campaign.py \
 	  tests/cluster/repair_campaign.py tests/cluster/promise_campaign.py \
 	  tests/cluster/rejoin_campaign.py \
-	  tests/cluster/path_fault_campaign.py \
+	  tests/cluster/path_fault_campaign.py tests/cluster/overload_campaign.py \
 	  -rP --load-rate $(RUN_RATE) --campaign-seed $(SEED)
 
 build-packages test-packages: %-packages:

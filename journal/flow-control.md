@@ -71,6 +71,19 @@ Beside 500,000 orders/s of the standard mix in the same lane:
 
 One session's window is already shorter than the target, so the credit changes little here.
 
+## A firm that ignores its credit
+
+`overload_campaign.py` runs one beside 200 busy correct firms, on 24 cores and shared memory, at 10.3M orders/s. In one run each:
+
+| Its sessions | Its rate, k/s | The correct firms' least, median and greatest |
+|---|---|---|
+| 1 | 88 | 37, 54, 68 |
+| 8 | 382 | 38, 49, 72 |
+
+One session gains under twice the median, because the credit never falls below half of what the busiest session has in flight. Eight get a share each, and that case is expected to fail.
+No enforcement was built. A leader that holds back a firm's signed orders looks like a censor to its followers, and a replica that pauses a shared link also stops the link's other firms.
+An operator's rate limit avoids both, because it is in the log.
+
 ## 4 KB orders
 
 With `--size 4096 --rate 400000`, the lane committed 40,000 and 50,000 orders/s without credits, and 100,000 (two runs) with them. The slowest and the fastest

@@ -32,7 +32,7 @@ without them. And each is one more thread whose stall holds up a commit.
 A sender thread slept only after losing half of 40 ms, and then for 100 ms. It saves an order about 30 us, and stalls of 4 ms for 1.5% of the time cost as much.
 So each thread now has a budget of 0.5% for its stalls, and sleeps until an excess is repaid. On a quiet host it never sleeps: the commit's p50 and p99 were 70 and 157 us, against 73 and 220.
 
-After that change, with 20% stolen, no flow control by itself keeps a backlog. Most of each p99 is from the first 0.3 s, in which the sender threads use up their allowance.
+After that change, with 20% stolen, no flow control by itself keeps a backlog in single runs. Most of each p99 is from the first 0.3 s, in which the sender threads use up their allowance.
 
 | Switched off | M/s | p50, p99, ms | Signatures per second of one generator thread |
 |---|---|---|---|
@@ -43,6 +43,40 @@ After that change, with 20% stolen, no flow control by itself keeps a backlog. M
 | A link's limit on outstanding orders, raised fourfold | 1.50 | 4.4, 198 | 270 to 1,060 |
 
 With 20% stolen, the commit's p50 and p99 fell from 0.95 and 95 ms to 0.23 and 16 ms without engines, and the answer's from 42 and 3,037 ms to 4.6 and 179 ms.
+
+## The gateway
+
+`--interface gateway` runs no sender threads. Its collapse is one of cores, with 5% of the cycles stolen:
+
+| Cores; workers + generator threads | M/s | p50, p99, ms | Time that an ordering thread waits for a core | Busiest firm's round trip, ms |
+|---|---|---|---|---|
+| 24; 3 + 3 | 1.50 | 3.6, 24 | 5% | 0.3 to 0.4 |
+| 32, of which other work used most of 8; 6 + 6 | 1.42 | 12, 1,971 | 32% | 0.9 to 3.2 |
+| The same; 4 + 4, and engines that stay on one thread | 1.50 | 7.1, 78 | 15% | |
+| The same with `idle_mode = "spin"` | 1.17 | 103, 4,463 | 26% | |
+| 24; 5 + 5 | 1.40 | 21, 1,653 | 27% | |
+| The same with time slices of 0.1 ms, by `sched_setattr` | 1.29 | 28, 2,668 | 32% | |
+| The same with the workers at nice 10 | 1.36 | 23, 2,055 | 30% | |
+| The same with the lanes, ordering and order threads at nice -10 | 1.43 | 40, 1,200 | 23% | |
+
+The last four rows had 0.6 to 3.7 vCPU-seconds of steal time. No scheduling hint replaces a core: once polling threads share cores, the round trip exceeds the limit, and the busiest firm falls behind.
+
+On an idle machine of 32 cores, with 4 + 4 threads and 5% stolen, these are the p99s in ms of four rounds of 6 s, at 1.46 to 1.50M/s. The variants always ran in this order:
+
+| Variant | p99 |
+|---|---|
+| The defaults | 1,887, 96, 200, 526 |
+| A thread stops spinning only after two slow yields in a row. Not kept | 30, 363, 45, 877 |
+| A resend timeout of 1 s | 50, 18, 59, 14 |
+
+Two more rounds, in which the virtual machine itself waited 38 and 86 vCPU-seconds, had 826 and 6,342 ms with the defaults.
+
+**The target of 20 ms is missed, and what stands in the way** is the busiest firm's window together with signed resends. The tail is before the leader's timestamp, and the busiest firm's p99 is 2.5 to 17 times
+that of the eleventh. A stall of over 10 ms makes every waiting session of a link sign. By the code, the leader then suspends those firms' direct status, for up to 10 s, and a shared link's batch needs
+echoes if any of its firms does. That mechanism was not measured. Two changes remain to try:
+
+- While a link commits nothing, only one of its sessions signs. The simulator's clients have one session each, so it cannot check the liveness of that rule yet.
+- A larger window. The session table keeps one window of acknowledgments per session, so this changes the disk format and multiplies the checkpoints' size.
 
 ## A long path
 
@@ -77,4 +111,6 @@ whose five cases ran at once:
 | The same, and two samples with unsent output stop the growth for 2 s | Passes | Over 1 in two cases of each of three runs: 100 clients doubled three times together when the 2 s ended |
 | The same, and a late sample raises the limit by only a quarter | | 1.04, 0.67, 1.59, with up to 17 vCPU-seconds of steal time |
 | The same, but one late sample lowers it | | 0.75, 0.77, in the same period |
-| Chosen: one sample beyond 200 ms lowers it, or two with unsent output beyond 20 ms | Passes | |
+| Chosen: one sample beyond 200 ms lowers it, or two with unsent output beyond 20 ms | Passes | 0.93 in one run with 52 vCPU-seconds of steal time, and no refusal. One case changed the view |
+
+On separate machines, four logs then committed 1.83 and 1.68M of 2M orders/s. `9ad83eb4` committed 1.11 and 1.00M, and `ec1e2878` 1.34 and 1.63M. Those runs do not separate these two changes from others since.
