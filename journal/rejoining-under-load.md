@@ -57,7 +57,39 @@ After a pause at 3M/s with 10,000 sessions on shared memory. The replica must fe
 | `writer` | 67 | 70 | The kernel's pages for tmpfs. When the host was slow to supply them, the buffer was full for up to 80% of the time |
 | `maintenance` | 100 | 95 | The checkpointer. It may lag, because readmission does not wait for it |
 
+Counting a response's batches while staging them, and a pool for the staged batches, came after these profiles. They address about an eighth of the ordering thread's samples, and were not timed alone.
+
 The spinning threads' figures exclude their idle loops, by symbol. On the network, the fetch ran at 3.0 to 4.2M/s, and the source's `log-service` was 67% busy, a third of it with encryption.
 
 **What stands in the way.** The ordering thread would be saturated at about 7M/s, and the three replicas and the load have more busy threads than the 24 cores.
 So a pause of 10 s at 3M/s with 10,000 sessions misses the target. Lanes that read the buffer directly would save two of the copies.
+
+## The runs
+
+Times are from the replica's return to a full view. A *campaign* run is of `rejoin_campaign.py`, and verified every order with no refusal. The others sampled `status` and were stopped at the full view,
+so they show no latency. *Early* runs precede the faster fetch.
+
+| Load | Sessions | Fault | Full view after | Slowest order | Run |
+|---|---|---|---|---|---|
+| Shared memory, 1.5M/s | 10,000 | Pause of 0.3 s | 0.3 s | 10 ms | Campaign |
+| | 10,000 | Restart | 3.3 s | | Early |
+| | 600, with engines | Wipe | 5.8 s; all six runs missed 10 s before | | `measure_rejoin.py --settle 3`, with 100 s of steal |
+| Shared memory, 2M/s | 10,000 | Pause of 0.3 s | 0.9 s; at the first sample | 10 ms; 157 ms | Early; the reproduction, with 9 s of steal |
+| Shared memory, 2.5M/s | 600 | Wipe | Within 10 s | 72 ms | The reproduction |
+| Shared memory, 3M/s | 600 | Pause of 10 s | 7.7 s; 1.2 s | 5 ms | Campaign; early, on a log so short that it installed a checkpoint |
+| | 600, a `Client` each | Wipe | 5.2 s, then several view changes during the backfill | | Early |
+| | 10,000 | Pause of 2 s; of 3 s | 4.8 s; 4.4 s | | Both early |
+| | 10,000 | Pause of 10 s | **Not within 10 s** | | Campaign |
+| | 10,000 | Restart | 2.4 s; 6.9 s | 698 ms; 147 ms | Campaign; one whose start took 3.5 s |
+| | 10,000 | Wipe | 5.9 s; **not within 11 s** | 76 ms | Campaign; early |
+| Network, 1.5M/s | 10,000 | Pause of 1 s; of 10 s | 1.2 s; 8.1 s | 21 ms in the second | Early; campaign |
+| | 10,000 | Wipe | 7.7 s | | Early |
+| | 600, a `Client` each | Pause of 0.3 s; restart | 0.8 s; 1.6 s | 704 ms in the second | Early; campaign |
+| | 600, a `Client` each | Pause of 10 s | 4.9 s | **24.6 s** | Campaign, with 152 s of steal. The cluster committed only 1.2M/s before the pause |
+| Shared memory, 150,000/s, four cores | 10,000 | Restart | 5.6 s, against 10 to 12 s before | | Early |
+
+After the restarts at 3M/s, orders were slow while the replica was still outside the view. The generator lagged by as much, and its threads sign the 10,000 attachments, which is the likely cause.
+10,000 sessions with a `Client` each were not run: they exceed this machine's limit of 20,000 open files.
+
+With no fault, 10,000 sessions at 1.5M/s had a p99 of 125 us over 60 s, against 91 us for 600 over 10 s. That run still had two exclusions within 0.25 s, after a commit gap of 5 ms. The host stole 5.5 s
+during it, and the heap grew by 180 MB in those seconds, so either may be the cause. A replica's heap reached 2.6 GB after 42 s, and then stayed there.
