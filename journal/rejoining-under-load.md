@@ -91,5 +91,9 @@ so they show no latency. *Early* runs precede the faster fetch.
 After the restarts at 3M/s, orders were slow while the replica was still outside the view. The generator lagged by as much, and its threads sign the 10,000 attachments, which is the likely cause.
 10,000 sessions with a `Client` each were not run: they exceed this machine's limit of 20,000 open files.
 
+**A second fault** 15 s after a wipe (network, 1.5M/s, 10,000 sessions) **caused refusals** in its one run, from which the host stole 103 s. A download and a restart took 3 to 5 s there.
+The log was only seconds old, so after each installation the replica again lacked more than half of it. It installed three tables, and was still recovering at the second fault.
+Refusing an offer right after an installation would end that cycle, and was not tried.
+
 With no fault, 10,000 sessions at 1.5M/s had a p99 of 125 us over 60 s, against 91 us for 600 over 10 s. That run still had two exclusions within 0.25 s, after a commit gap of 5 ms. The host stole 5.5 s
 during it, and the heap grew by 180 MB in those seconds, so either may be the cause. A replica's heap reached 2.6 GB after 42 s, and then stayed there.
