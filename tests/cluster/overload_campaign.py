@@ -14,7 +14,7 @@ from harness.waiting import wait_until
 
 STANDARD_FIRM_COUNT = 600
 STANDARD_RATE = 1_500_000
-STANDARD_SECONDS = 28
+STANDARD_SECONDS = 35
 BUSY_FIRM_COUNT = 200
 OVERLOAD_SECONDS = 5
 MAX_RECOVERY_SECONDS = 1
@@ -90,7 +90,10 @@ def test_latency_returns_after_an_overload(cluster: Cluster, fault: str) -> None
         cluster.start_nodes(leader)
 
     busy, standard = read_report(busy_bench), read_report(standard_bench)
-    drain_seconds = (busy["start_unix_ns"] - standard["start_unix_ns"]) / 1e9 + busy["elapsed_s"]
+    end_ms = (busy["start_unix_ns"] - standard["start_unix_ns"]) / 1e6 + busy["elapsed_s"] * 1e3
+    # The standard workload's busiest firms exceed their share, so they have a backlog too.
+    drain_seconds = max(window["start_ms"] / 1e3 + window["p99_us"] / 1e6
+                        for window in standard["windows"] if window["start_ms"] <= end_ms)
     p50s_us = [round(get_p50_us(standard, second)) for second in range(STANDARD_SECONDS)]
     print(f"{capacity=:.0f} {drain_seconds=:.1f} {p50s_us=}")
     assert busy["elapsed_s"] > 1.3 * OVERLOAD_SECONDS, "the load was no overload"
