@@ -102,11 +102,32 @@ std::map<ReplicaId, crypto::SecretKey> load_replica_keys(const config::ClusterCo
   return keys;
 }
 
-// Replacing an extract that awaits its second signature would hide that two archives differ.
-void keep_earlier_signature(const config::ClusterConfig& config, const std::filesystem::path& path,
-                            ExtractProof& proof) {
-  if (proof.signatures.size() == kRequiredSignatureCount || !std::filesystem::exists(path)) return;
-  const ExtractProof earlier = read_extract_file(path);
+// Whether `history` first adds `partition` after `index`.
+bool is_partition_added_after(LogHistory& history, std::uint32_t partition, LogIndex index) {
+  LogIndex addition_index{};
+  history.visit_entries(history.get_start().index + 1, [&](std::span<const Entry> entries) {
+    for (const Entry& entry : entries) {
+      const std::optional<AdminCommand> command = decode_command(entry);
+      if (command && command->action == AdminAction::kAddPartition &&
+          command->subject == partition) {
+        addition_index = LogIndex{entry.index};
+        return false;
+      }
+    }
+    return true;
+  });
+  return addition_index > index;
+}
+
+// Replacing an extract that awaits its second signature would hide that two archives differ. They
+// may end at different indexes, so `proof` adopts the earlier partition count, unless that omits a
+// partition that existed within the range.
+ExtractProof read_earlier_proof(LogHistory& history, const std::filesystem::path& path,
+                                ExtractProof& proof) {
+  ExtractProof earlier = read_extract_file(path);
+  ExtractQuery& query = proof.claim.query;
+  const std::uint32_t own_count =
+      std::exchange(query.partition_count, earlier.claim.query.partition_count);
   if (earlier.cluster != proof.cluster || earlier.claim != proof.claim) {
     throw std::runtime_error(fmt::format(
         "{} has {} orders of indexes {} to {}, and is not the extract of this archive, which has "
@@ -116,6 +137,18 @@ void keep_earlier_signature(const config::ClusterConfig& config, const std::file
         get_value(earlier.claim.query.last_index), proof.claim.order_count,
         get_value(proof.claim.query.after_index) + 1, get_value(proof.claim.query.last_index)));
   }
+  if (query.partition_count < own_count &&
+      !is_partition_added_after(history, query.partition_count, query.last_index)) {
+    throw std::runtime_error(
+        fmt::format("{} has partition_count {}, and this archive has {}; remove the file, and sign "
+                    "with this archive first",
+                    path.string(), query.partition_count, own_count));
+  }
+  return earlier;
+}
+
+void keep_earlier_signature(const config::ClusterConfig& config, const ExtractProof& earlier,
+                            ExtractProof& proof) {
   for (const auto& entry : earlier.signatures) {
     if (proof.signatures.size() < kRequiredSignatureCount &&
         verify_extract_signature(config, earlier, entry.first)) {
@@ -178,10 +211,13 @@ ExtractProof export_from_archive(const config::ClusterConfig& config, const Expo
   ExtractProof proof{config.get_cluster_id(), find_range(*history, options)};
   write_orders(*history, proof.claim, writer);
   if (proof.claim.query.until_ns == proof.claim.last_timestamp_ns) archive.check_end();
+  std::optional<ExtractProof> earlier;
+  if (keys.size() < kRequiredSignatureCount && std::filesystem::exists(options.output_path))
+    earlier = read_earlier_proof(*history, options.output_path, proof);
   for (const auto& [id, key] : keys) {
     proof.signatures[id] = key.sign_message(encode_extract_statement(proof.cluster, proof.claim));
   }
-  keep_earlier_signature(config, options.output_path, proof);
+  if (earlier) keep_earlier_signature(config, *earlier, proof);
   writer.finish_file(proof);
   return proof;
 }

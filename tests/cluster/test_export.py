@@ -16,7 +16,7 @@ from harness.audit import (SMALL_SEGMENTS, assert_failure, commit_mixed_orders, 
 from harness.checker import Entry
 from harness.cluster import MEMNODES, NODES, REPLICAS, Cluster
 from harness.load import run_checked_load
-from harness.storage import list_segments
+from harness.storage import list_segments, wait_until_durable
 from harness.waiting import wait_until
 
 ONLY_SHM = pytest.mark.parametrize("transport", ["shm"])
@@ -209,6 +209,62 @@ def test_two_hosts_sign_an_extract_of_their_archives(cluster: Cluster, tmp_path:
     assert sign_on_host(2).returncode == 0
     assert json.loads(verify_extract(cluster, path).stdout)["signers"] == [0, 2]
     assert read_orders(path) == select_orders(log, 2, since, until)
+
+
+def add_partition(cluster: Cluster) -> None:
+    cluster.read_output("add-partition", "--partition", 1)
+    wait_until(lambda: json.loads(cluster.run_command("status", "--partition", 0, "--json").stdout)
+               ["replicas"][0].get("partition_count") == 2, "replica-0 has the addition")
+
+
+@ONLY_SHM
+def test_two_hosts_sign_an_extract_if_one_archive_lacks_a_later_partition(cluster: Cluster,
+                                                                          tmp_path: Path) -> None:
+    cluster.start()
+    for _ in range(2):
+        cluster.commit_orders(5)
+    wait_until_durable(cluster)
+    log = cluster.read_log(0)
+    time_range = format_range(log[0]["timestamp_ns"], log[3]["timestamp_ns"])
+    cluster.stop_nodes("replica-1")
+    add_partition(cluster)
+    cluster.stop_nodes(*reversed(list(cluster.nodes)))
+
+    def sign_on_host(replica_id: int, path: Path) -> subprocess.CompletedProcess[str]:
+        host = tmp_path / f"host-{replica_id}"
+        (host / "keys").mkdir(parents=True, exist_ok=True)
+        for name in ("cluster.toml", f"keys/replica-{replica_id}.key"):
+            shutil.copy(cluster.directory / name, host / name)
+        return cluster.run_command(
+            "export", "--partition", 0, "--firm", 0, *time_range, "--output", path, "--archive",
+            cluster.directory / f"replica-{replica_id}", directory=host)
+
+    for first_id, second_id, partition_count in ((0, 1, 2), (1, 0, 1)):
+        path = tmp_path / f"extract-{first_id}"
+        assert_failure(sign_on_host(first_id, path), 0, "needs a second signature")
+        result = sign_on_host(second_id, path)
+        assert result.returncode == 0, result
+        report = json.loads(cluster.read_output("verify-export", path, "--partition", 0))
+        assert report["signers"] == [0, 1]
+        proof = json.loads(path.read_text().splitlines()[-1])
+        assert proof.get("partition_count", 1) == partition_count
+
+
+@ONLY_SHM
+def test_second_host_signs_no_extract_that_omits_an_earlier_partition(cluster: Cluster,
+                                                                      tmp_path: Path) -> None:
+    cluster.start()
+    add_partition(cluster)
+    cluster.stop_nodes(*reversed(NODES))
+    for replica_id in (1, 2):
+        (cluster.directory / "keys" / f"replica-{replica_id}.key").unlink()
+    path = tmp_path / "extract"
+    arguments = ("export", "--partition", 0, "--firm", 0, "--output", path, "--archive",
+                 cluster.directory / "replica-0")
+    cluster.read_output(*arguments)
+    text = path.read_text().replace(',"partition_count":2', "")
+    path.write_text(text.replace('"version":3', '"version":1'))
+    assert_failure(cluster.run_command(*arguments), 1, "has partition_count 1")
 
 
 @ONLY_SHM
