@@ -126,11 +126,14 @@ void refuse_copy_with_shared_archive(const config::ClusterConfig& config) {
 }
 
 void accept_relocated_replicas(const config::ClusterConfig& config) {
-  for (const storage::Options& options : list_archiving_replicas(config)) {
-    if (!storage::find_other_archive_writer_location(options)) continue;
-    const File lock = storage::acquire_replica_lock(options);
-    storage::clear_archive_writer_location(options);
-  }
+  for (const storage::Options& options : list_archiving_replicas(config)) try {
+      if (!storage::find_other_archive_writer_location(options)) continue;
+      const File lock = storage::acquire_replica_lock(options);
+      storage::reset_archive_writer_location(options);
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("the next recovery of replica-{} needs --relocated too: {}",
+                   get_value(options.owner.replica), error.what());
+    }
 }
 
 void list_recovery_in_archives(const config::ClusterConfig& config) {

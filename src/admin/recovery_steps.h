@@ -33,7 +33,7 @@ void apply_logged_public_keys(const protocol::Registry& registry, config::Cluste
 // Throws InputError if this host's replicas are copies whose archive_command writes to the archives
 // of the originals, in which the recovery would mark valid entries as void.
 void refuse_copy_with_shared_archive(const config::ClusterConfig& config);
-// Makes this host's stopped replicas the writers of their archives.
+// Makes this host's recovered replicas the writers of their archives. A failure is only logged.
 void accept_relocated_replicas(const config::ClusterConfig& config);
 // Tells the archive of each stopped replica of this host which entries the generation of `config`
 // has made void. A failure is only logged, because the replica repeats this at its start.

@@ -63,10 +63,16 @@ class RecoverCommand final : public MarketCommand {
 
   ExitCode run_partition() override {
     const config::ClusterConfig config = config::load_cluster_config(directory_);
-    if (is_confirmed_ || import_directory_) {
-      (is_relocated_ ? admin::accept_relocated_replicas
-                     : admin::refuse_copy_with_shared_archive)(config);
-    }
+    if ((is_confirmed_ || import_directory_) && !is_relocated_)
+      admin::refuse_copy_with_shared_archive(config);
+    const ExitCode exit_code = run_step(config);
+    if (is_relocated_ && exit_code == ExitCode::kSuccess)
+      admin::accept_relocated_replicas(config::load_cluster_config(directory_));
+    return exit_code;
+  }
+
+ private:
+  [[nodiscard]] ExitCode run_step(const config::ClusterConfig& config) const {
     if (import_directory_) {
       admin::import_recovery(config, get_partition_path(*import_directory_));
       return ExitCode::kSuccess;
@@ -85,7 +91,6 @@ class RecoverCommand final : public MarketCommand {
     return ExitCode::kSuccess;
   }
 
- private:
   [[nodiscard]] ExitCode recover_cluster(const config::ClusterConfig& config) const {
     std::optional<protocol::ReplicaId> source;
     if (source_) source = static_cast<protocol::ReplicaId>(*source_);

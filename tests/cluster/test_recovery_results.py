@@ -115,6 +115,42 @@ def test_a_recovery_of_a_copy_voids_nothing_in_the_originals_archive(
     assert len(list(archive.glob("*/part-2-*"))) == len(REPLICAS)
 
 
+def test_a_recovery_at_the_former_path_of_a_moved_directory_needs_relocated(
+        cluster: Cluster, tmp_path: Path) -> None:
+    archive, former_path = tmp_path / "archive", cluster.directory
+    start_archiving_cluster(cluster, archive)
+    cluster.commit_orders(5)
+    cluster.stop_nodes(*reversed(NODES))
+    cluster.directory = former_path.rename(tmp_path / "moved")
+    cluster.start_nodes(*NODES)
+    cluster.wait_until_healthy()
+    cluster.stop_nodes(*reversed(NODES))
+    shutil.copytree(cluster.directory, former_path, ignore=shutil.ignore_patterns("run"))
+    result = cluster.run_command("recover", "--confirm", directory=former_path)
+    assert_failure(result, 2, "was copied or moved")
+    assert not list(archive.glob("*/part-2-*"))
+
+    cluster.read_output("recover", "--confirm", "--relocated")
+    shutil.rmtree(former_path)
+    shutil.copytree(cluster.directory, former_path, ignore=shutil.ignore_patterns("run"))
+    result = cluster.run_command("recover", "--confirm", directory=former_path)
+    assert_failure(result, 2, "was copied or moved")
+    cluster.read_output("recover", "--confirm")
+
+
+def test_a_failed_recovery_with_relocated_keeps_the_recorded_location(cluster: Cluster,
+                                                                      tmp_path: Path) -> None:
+    start_archiving_cluster(cluster, tmp_path / "archive")
+    cluster.stop_nodes(*reversed(NODES))
+    copy = Path(shutil.copytree(cluster.directory, tmp_path / "copy",
+                                ignore=shutil.ignore_patterns("run")))
+    result = cluster.run_command("recover", "--import", tmp_path / "missing", "--relocated",
+                                 directory=copy)
+    assert result.returncode != 0, result
+    assert_failure(cluster.run_command("recover", "--confirm", directory=copy), 2,
+                   "was copied or moved")
+
+
 def test_an_export_does_not_overwrite_that_of_another_partition(cluster: Cluster,
                                                                 tmp_path: Path) -> None:
     cluster.initialize("--partitions", 2)
