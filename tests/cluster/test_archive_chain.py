@@ -554,6 +554,20 @@ def test_verify_fails_for_a_cut_log_of_killed_replicas(cluster: Cluster) -> None
     assert_failure(cluster.run_command("verify"), 1, "unknown whether later entries are missing")
 
 
+def test_verify_fails_if_only_one_replica_has_a_shutdown_record(cluster: Cluster) -> None:
+    cluster.start()
+    cluster.commit_orders(5)
+    cluster.stop_nodes("replica-2")
+    cluster.commit_orders(5)
+    cluster.cut_power(*list(cluster.nodes))
+    for node in ("replica-0", "replica-1"):
+        for path in list_segments(cluster, node):
+            os.truncate(path, 4096)
+    text = "unknown whether later entries are missing"
+    assert_failure(cluster.run_command("verify"), 1, text)
+    assert_failure(cluster.run_command("verify", "--partial"), 0, text)
+
+
 def test_verify_fails_for_an_archive_that_is_cut_between_blocks(cluster: Cluster,
                                                                 tmp_path: Path) -> None:
     cluster.start(**SMALL_SEGMENTS)

@@ -298,12 +298,19 @@ void check_checkpoints_exist(const PerReplica<Options>& replicas,
 }
 
 void check_log_end(const PerReplica<Options>& replicas, Verification& verification) {
+  // Any two replicas can commit without the third, so the end of one log proves nothing.
+  const auto has_two_known_ends = [&] {
+    // The buffers are inspected only if necessary.
+    return std::ranges::count_if(replicas.values, is_running_or_shut_down) >= 2 ||
+           std::ranges::count_if(replicas.values, [](const Options& options) {
+             return is_running_or_shut_down(options) || has_continuing_buffer(options);
+           }) >= 2;
+  };
   verification.has_unknown_end =
       verification.has_passed() &&
       std::ranges::all_of(verification.replicas.values, std::ranges::empty,
                           &ReplicaVerification::skip_reason) &&
-      std::ranges::none_of(replicas.values, is_running_or_shut_down) &&
-      std::ranges::none_of(replicas.values, has_continuing_buffer);
+      !has_two_known_ends();
 }
 
 }  // namespace slotlog::storage
