@@ -94,6 +94,11 @@ After the restarts at 3M/s, orders were slow while the replica was still outside
 **A second fault** 15 s after a wipe (network, 1.5M/s, 10,000 sessions) **caused refusals** in its one run, from which the host stole 103 s. A download and a restart took 3 to 5 s there.
 The log was only seconds old, so after each installation the replica again lacked more than half of it. It installed three tables, and was still recovering at the second fault.
 Refusing an offer right after an installation would end that cycle, and was not tried.
+The one run on shared memory, with 73 s of steal, failed too: the replica installed one table, and had not caught up 9 s later. Neither case has run on a quiet host.
 
 With no fault, 10,000 sessions at 1.5M/s had a p99 of 125 us over 60 s, against 91 us for 600 over 10 s. That run still had two exclusions within 0.25 s, after a commit gap of 5 ms. The host stole 5.5 s
 during it, and the heap grew by 180 MB in those seconds, so either may be the cause. A replica's heap reached 2.6 GB after 42 s, and then stayed there.
+
+While the host stole about a second per second, the reproduction of the checkpoints counted 21 view changes in 14 s, and so failed. Two runs of 10 s in the next minutes point at the host:
+10,000 sessions had no exclusion under load and a p99 of 83 ms, and 600 sessions had five and 104 ms. The effect on an operator's command with 10,000 firms was lost in that noise.
+The lanes no longer visit every firm for one, but the ordering thread still copies the whole registry.
