@@ -47,7 +47,7 @@ void PairSelector::record_pair(ReplicaId partner) {
 // The view continues meanwhile, and commits if its members let it.
 bool PairSelector::is_renewal_deferred() {
   return latest_pair_ &&
-         !detector_.can_take_over(get_third_replica(context_.get_id(), latest_pair_->partner)) &&
+         !detector_.is_intact(get_third_replica(context_.get_id(), latest_pair_->partner)) &&
          !context_.clock.is_due(latest_pair_->seal_time + renewal_interval_.get_delay());
 }
 
@@ -143,10 +143,10 @@ void PairSelector::begin_leaving(const Suspicion& suspicion) {
 }
 
 // The replicas' timeouts differ, so a peer that another one found silent may only be overdue here.
+// A peer that is far behind must get its turn, because it may catch up only in a view change.
 std::optional<ReplicaId> PairSelector::choose_partner() const {
   const auto get_cost = [&](ReplicaId peer) {
-    return std::tuple(!detector_.is_intact(peer), detector_.is_overdue(peer),
-                      detector_.is_far_behind(peer), failure_times_[peer],
+    return std::tuple(!detector_.is_intact(peer), detector_.is_overdue(peer), failure_times_[peer],
                       requests_.find_offer(peer) == nullptr, peer != partner_, peer);
   };
   const ReplicaId best = std::ranges::min(context_.peers, {}, get_cost);

@@ -136,13 +136,25 @@ TEST_P(MembershipRules, ReplicaThatIsFarBehindReplacesNoBrieflyPausedMember) {
   EXPECT_EQ(get_status(kLeader).view, view);
 }
 
-TEST_P(MembershipRules, PairIsRenewedWhileTheThirdReplicaIsFarBehind) {
+// The follower answers the leader's pings, but can start no view.
+TEST_P(MembershipRules, ReplicaThatIsFarBehindReplacesAMemberThatReachesOnlyItsPartner) {
   start_cluster();
-  start_pair_with_third_far_behind();
-  // A malformed message ends the view at once.
-  get_network().deliver_message({make_address(kFollower), make_address(kLeader), ByteVector(1)});
-  EXPECT_FALSE(keeps_view(20ms));
-  EXPECT_FALSE(is_member(get_status(kLeader).view, kThird));
+  start_load();
+  exclude_third_replica();
+  get_replica(kThird).kill_process();
+  cluster_->run_for(200ms);
+  std::vector<Address> unreachable{make_address(kThird)};
+  for (const MemnodeId node : kMemnodeIds) unreachable.push_back(make_address(node));
+  for (const Address address : unreachable) {
+    get_network().block_link(make_address(kFollower), address);
+    get_network().block_link(address, make_address(kFollower));
+  }
+  cluster_->run_for(500ms);
+  const std::size_t entry_count = count_entries();
+  get_replica(kThird).start_process();
+  wait_until("the third replica's pair commits", [&] {
+    return is_member(get_status(kLeader).view, kThird) && count_entries() > entry_count;
+  });
 }
 
 TEST_P(MembershipRules, ReplicaThatIsFarBehindReplacesADeadMember) {
