@@ -64,6 +64,16 @@ an acknowledgment waited 1.4 ms for its client's poll. That is also why [sender 
 
 The sender threads take these requests only while their peers' bundles have none, and the queue activates no thread. So it needs no further core, and without active threads a lane sends as before.
 
+On that machine, shared memory had a p50 of 18.6, 21.4 and 20.4 us with `c7e7e6e6`, and 15.4, 23.4 and 14.3 us with prepared acknowledgments.
+
+## What stands in the way
+
+- **Shared memory misses 0.65 times the p50.** Prepared acknowledgments give 0.9 within one run. The target is below the 9.9 us of a shared `Client`, of which 5.5 are the ordering threads' rounds.
+- **The network's p99 is 10 to 22 ms,** about half of what it was. The cap of 4 ms on the deferral bounds it from below.
+- **The network's gain needs active sender threads,** and those [sleep on a host that steals cycles](recovery-after-stalls.md). While the host stole 5 to 15% of the cycles of 24 cores, neither build
+  carried the load. `c7e7e6e6` committed 1.28, 1.29 and 1.38M/s at a p50 of 3, 92 and 7 ms, with 16, 33 and 10 vCPU-seconds stolen. `49098b09` committed 1.30, 1.29 and 1.19M/s at 57, 75 and 93 ms, with 31, 30 and 20.
+  The last run was profiled.
+
 ## Attempts that gained nothing
 
 | Shared memory, against 11.5 to 13.1 us in the same run | Change, us |
