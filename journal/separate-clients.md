@@ -66,13 +66,25 @@ The sender threads take these requests only while their peers' bundles have none
 
 On that machine, shared memory had a p50 of 18.6, 21.4 and 20.4 us with `c7e7e6e6`, and 15.4, 23.4 and 14.3 us with prepared acknowledgments.
 
+## Result
+
+Three alternating rounds on the idle machine, with default settings. The later build, `49098b09`, also has other changes of the same day. The host stole 6.5 and 0.6 vCPU-seconds from its second and third
+round, and 7.4 and 0.2 from those of `c7e7e6e6`.
+
+| p50 / p99, us | `c7e7e6e6` | `49098b09` |
+|---|---|---|
+| Network, a `Client` per firm, 10 s | 2,474 / 219,152; 3,031 / 476,054; 1,712 / 7,963 | 995 / 4,817; 1,319 / 54,788; 905 / 4,882 |
+| Shared memory, a `Client` per firm, 10 s | 22.7 / 602; 21.6 / 226; 17.3 / 153 | 20.6 / 208; 19.8 / 206; 18.6 / 169 |
+| The standard workload, 4 s | 14.3 / 226; 14.8 / 94; 11.6 / 81 | 14.4 / 98; 12.1 / 103; 11.6 / 82 |
+
 ## What stands in the way
 
 - **Shared memory misses 0.65 times the p50.** Prepared acknowledgments give 0.9 within one run. The target is below the 9.9 us of a shared `Client`, of which 5.5 are the ordering threads' rounds.
-- **The network's p99 is 10 to 22 ms,** about half of what it was. The cap of 4 ms on the deferral bounds it from below.
-- **The network's gain needs active sender threads,** and those [sleep on a host that steals cycles](recovery-after-stalls.md). While the host stole 5 to 15% of the cycles of 24 cores, neither build
+- **The network's p99 cannot be under the deferral's cap of 4 ms.** A stall raises it far beyond that, by the busiest firm's backlog.
+- **The network's gain needs active sender threads,** and those [sleep on a host that steals cycles](recovery-after-stalls.md). While the host stole 10 to 33 vCPU-seconds from runs of about 8 s on 24 cores, neither build
   carried the load. `c7e7e6e6` committed 1.28, 1.29 and 1.38M/s at a p50 of 3, 92 and 7 ms, with 16, 33 and 10 vCPU-seconds stolen. `49098b09` committed 1.30, 1.29 and 1.19M/s at 57, 75 and 93 ms, with 31, 30 and 20.
-  The last run was profiled.
+  The last run was profiled. Two more pairs had 1.45 and 1.35M/s at 10 and 16 ms, against 1.41 and 1.31M/s at 6 and 7 ms. One pair over shared memory had a p50 of 23 us with 22 vCPU-seconds
+  stolen, against 856 us with 32. Whether the added records of prepared acknowledgments contribute to that was not isolated.
 
 ## Attempts that gained nothing
 
