@@ -7,4 +7,4 @@
 **Cause.** The test's. An engine waits before a snapshot while an earlier one awaits its syncs and the commit of a digest. The engines stored 3.4 per second,
 and stood at multiples of the interval, 36,000 entries behind. On two busy cores, the builds before and after the change of the output's lease both stored 8.2 per second.
 
-**Fix.** The test takes one snapshot per second. Its order rate, faults, timeouts and checks are the same.
+**Open.** One snapshot per second made it pass there, but that is a lighter workload, so the test is unchanged. It has failed only at that load.

@@ -334,10 +334,8 @@ def test_engines_keep_running_through_a_new_subscriber_key(cluster: Cluster,
         cluster.read_output("rotate-key", "subscriber-0")
 
 
-def test_every_host_is_replaced_while_the_same_firms_trade(cluster: Cluster) -> None:
-    # The engines must keep up to become healthy, and each snapshot waits for syncs and a commit.
-    # On a stalling host they take fewer than the five per second of get_snapshot_interval().
-    exchange = Exchange(cluster, "--snapshot-interval", round(cluster.stream_rate))
+def test_every_host_is_replaced_while_the_same_firms_trade(cluster: Cluster,
+                                                           exchange: Exchange) -> None:
     start_exchange(exchange, **RETENTION)
     with exchange.run_checked_trading():
         wait_until_trimmed(cluster, 1, *REPLICA_IDS)
@@ -349,7 +347,6 @@ def test_every_host_is_replaced_while_the_same_firms_trade(cluster: Cluster) -> 
             exchange.start_host(host_id)
             cluster.read_output("wait-healthy", "--timeout", 55)
             exchange.wait_for_snapshot(*REPLICA_IDS)
-    exchange.stop_engines(*REPLICA_IDS)
 
 
 @ONLY_SHM
