@@ -35,6 +35,9 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Saturated links](saturated-links.md)
 - [Many sessions, clients and subscribers](many-sessions.md)
 - [When the log stops, and what it says](stopped-log.md)
+- [View changes on a long path, with no fault](long-path-view-changes.md)
+- [Recovery after stalls](recovery-after-stalls.md)
+- [Rejoining under load](rejoining-under-load.md)
 
 ## The commit path
 
@@ -52,6 +55,8 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [The writer, the checkpointer and the fetcher at 10M orders/s](behind-the-commit.md)
 - [Where a network commit's time goes](network-commit-time.md)
 - [The answer on the network: fewer spinning threads](answer-path.md)
+- [600 separate clients](separate-clients.md)
+- [The tail of an answer](answer-tail.md)
 
 ## Rings and links
 
@@ -147,11 +152,14 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Running on separate machines](separate-machines.md)
 - [What the fixes after 0.3.0 cost](cost-of-fixes.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Separate machines that stall](stalling-machines.md)
 
 ## Tests and reviews
 
 - [Deterministic simulator](simulator.md)
 - [Model checking the protocol](model.md)
+- [Streams and links beyond 2^32](counters-beyond-32-bits.md)
+- [The losses and wrong answers that remain](remaining-losses.md)
 - [Testing real clusters](cluster-tests.md)
 - [Independent audit](audit.md)
 - [Design and usability review](design-review.md)
