@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace slotlog::client {
+namespace {
+
+// Between CongestionWindow's two tolerated delays.
+constexpr Duration kMaxSampledResendWait = std::chrono::milliseconds(40);
+
+}  // namespace
 
 ResendPolicy::ResendPolicy(Duration minimum_timeout, std::uint32_t seed)
     : minimum_timeout_(minimum_timeout),
@@ -32,7 +38,9 @@ void ResendPolicy::record_commit(MonotonicTime now, MonotonicTime send_time,
   // One sample per round trip, so that the orders which waited through a stall count once.
   if (send_time < sample_time_) return;
   sample_time_ = now;
-  latency_sample_ = now - send_time;
+  // The rest of a resend timeout is no queue. Counting it would reduce the congestion window of a
+  // firm that a liar targets to one order per timeout.
+  latency_sample_ = std::min(now - send_time, latency + kMaxSampledResendWait);
   // TCP's estimator. The clamp keeps one order that waited through an outage from setting it.
   const Duration error = std::min(latency, 2 * get_timeout()) - mean_latency_;
   mean_latency_ += error / 8;

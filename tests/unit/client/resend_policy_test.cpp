@@ -15,6 +15,14 @@ void record_latency(ResendPolicy& policy, MonotonicTime& now, Duration latency) 
   now += latency;
 }
 
+TEST(ResendPolicyTest, LongWaitForAResendIsNoQueueDelay) {
+  ResendPolicy policy(10ms, 1);
+  policy.record_commit(kStart + 805ms, kStart, /*resend_time=*/kStart + 800ms);
+  EXPECT_EQ(policy.take_latency_sample(), 45ms);
+  policy.record_commit(kStart + 2s, kStart + 1s, /*resend_time=*/kStart + 800ms);
+  EXPECT_EQ(policy.take_latency_sample(), 1s);
+}
+
 TEST(ResendPolicyTest, TimeoutFollowsLatencyButNotOneOutlier) {
   ResendPolicy policy(10ms, 1);
   MonotonicTime now = kStart;
