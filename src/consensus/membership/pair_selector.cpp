@@ -133,6 +133,8 @@ void PairSelector::begin_leaving(const Suspicion& suspicion) {
   std::optional<ReplicaId> failed = suspicion.suspect;
   if (context_.is_sealed_member() && !is_full_view(context_.get_view())) {
     failed = context_.get_partner();
+  } else if (context_.is_sealed_member() && !failed) {
+    failed = find_accused_peer();
   }
   if (failed) failure_times_[*failed] = context_.get_time();
   const std::string suspect =
@@ -140,6 +142,15 @@ void PairSelector::begin_leaving(const Suspicion& suspicion) {
                         : "";
   context_.environment.report_event(fmt::format(
       "leaving view {}: {}{}", get_value(context_.get_view()), suspect, suspicion.reason));
+}
+
+// A peer's offer accuses the other one. Earlier failures must not outweigh that: a readmission can
+// end each pair with an accused liar before it fails, so the liar would be chosen every time.
+std::optional<ReplicaId> PairSelector::find_accused_peer() const {
+  const auto [first, second] = context_.peers;
+  const bool has_first_offer = requests_.find_offer(first) != nullptr;
+  if (has_first_offer == (requests_.find_offer(second) != nullptr)) return std::nullopt;
+  return has_first_offer ? second : first;
 }
 
 // The replicas' timeouts differ, so a peer that another one found silent may only be overdue here.

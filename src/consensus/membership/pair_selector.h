@@ -52,6 +52,7 @@ class PairSelector {
   [[nodiscard]] bool should_leave(const Suspicion& suspicion);
   [[nodiscard]] bool can_start_next_view();
   void begin_leaving(const Suspicion& suspicion);
+  [[nodiscard]] std::optional<ReplicaId> find_accused_peer() const;
   [[nodiscard]] std::optional<ReplicaId> choose_partner() const;
   View choose_view(ReplicaId partner);
   [[nodiscard]] ReplicaId choose_leader(ReplicaId partner) const;
@@ -71,7 +72,7 @@ class PairSelector {
   std::optional<MonotonicTime> stall_time_;
   std::optional<ReplicaId> partner_;
   MonotonicTime request_time_;
-  // When the pair of this replica and the peer last failed.
+  // When the pair of this replica and the peer last failed, or the other peer accused it.
   PerReplica<MonotonicTime> failure_times_;
   std::optional<LatestPair> latest_pair_;
   // The least time from that pair's seal to a request for another view with the same partner.

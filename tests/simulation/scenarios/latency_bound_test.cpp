@@ -834,6 +834,21 @@ TEST_P(LatencyBound, MemberThatIgnoresUnsignedOrdersIsReplacedOnAHostThatWithhol
   }
 }
 
+// With these seeds, the pauses have excluded the accusing follower before the leader lies.
+TEST_P(LatencyBound, EarlierExclusionOfAnAccuserDoesNotProtectALiar) {
+  for (const std::uint64_t seed : {3, 11, 13}) {
+    parameters_.seed = seed;
+    start_cluster(kLeader, {"ignore-unsigned-orders"});
+    start_load();
+    steal_cycles(33);
+    cluster_->run_for(1500ms);
+    wait_for_full_view();
+    get_replica(kLeader).start_misbehaving();
+    EXPECT_TRUE(
+        cluster_->run_until([&] { return !is_member(get_status(kFollower).view, kLeader); }, 1s));
+  }
+}
+
 TEST_P(LatencyBound, OnlyFirmOfALaneThatSkipsAMemberChangesNoViewOnAHostThatWithholdsCycles) {
   parameters_.correct_client_count = 2;
   parameters_.settings.lane_count = 2;
