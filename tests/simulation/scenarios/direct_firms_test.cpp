@@ -165,7 +165,7 @@ TEST_P(DirectFirms, WaitsOfConsecutiveBlocksAddUpToOneRetraction) {
   }
   cluster_->run_for(50ms);
   EXPECT_EQ(count_retractions(), 1U);
-  EXPECT_LT(cluster_->clients[0].take_latencies().back(), 2ms);
+  EXPECT_LT(cluster_->clients[0].take_latencies().back(), 1200us);
   EXPECT_EQ(cluster_->count_view_changes(), view_change_count_);
 }
 
