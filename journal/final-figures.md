@@ -1,6 +1,6 @@
 # The final figures of 0.4
 
-**Problem.** The manual's figures predated hashing on the core, the batch cost and the shorter answer path. These runs replace them. [The earlier runs](#earlier-runs) remain below.
+**Problem.** The manual's figures predated hashing on the core, the batch cost and the shorter answer path. These runs replaced them, and [runs of 10 s](ten-second-figures.md) have since replaced these. [The earlier runs](#earlier-runs) remain below.
 
 ## The targets on `d77a68b1`
 
@@ -122,6 +122,60 @@ Steal time is in parentheses, in vCPU-seconds per run.
 The target is missed in all six, against [2.6 and 2.8 s](vote-first.md) on the Xeon machine. In the fifth run the replica installed a checkpoint after 0.5 s and joined a full view after 5.6 s.
 It was excluded within 10 ms, joined again after 10.7 s, and was excluded within 30 ms. In the sixth it joined only when the load ended. Why it is excluded is not established. Steal time does
 not explain the second run.
+
+## The targets of those runs
+
+A factor applies to the median of `6403a968` unless it names another figure. The gateway and the publisher were not durable.
+
+| Measure | Row | Target |
+|---|---|---|
+| p50, µs | `standard` | 0.75 times: missed |
+| p99, µs | `standard` | Half: met |
+| p50 with a client per firm, µs | `clients` | No worse: missed |
+| p99 with a client per firm, ms | `clients` | No worse: met |
+| p50 with 10,000 sessions, µs | `sessions` | 1.5 times the p50 of 600: met |
+| p50 at 5M/s, µs | `5M` | 1.3 times the baseline's standard p50: missed |
+| p50 at 10M/s of 64 B, µs | `10M` | 1.7 times the baseline's standard p50: missed |
+| Throughput of 64 B in overload, M/s | `overload` | 3 times: missed |
+| The same with a client per firm, M/s | `clients-overload` | 2 times: missed, with 1.99 |
+| Throughput of 4 KB in overload, GB/s | `4KB` | 2.5 times: missed |
+| Quiet firms' p50 while 24M/s are offered, µs | `overload` | 4 times the standard p50: missed |
+| Their p99, ms | `overload` | 20 times the standard p50: missed |
+| Quiet firms' p50 beside one firm that offers 4 GB/s, µs | `runaway` | 4 times the standard p50: met |
+| Their p99, ms | `runaway` | 20 times the standard p50: missed |
+| p50, µs | `net` | 0.4 times: missed |
+| p99, µs | `net` | 4 times the p50: missed |
+| p50 of the standard mix of sizes, µs | `net-mix` | No worse: met |
+| p50 of 4 KB at 20,000/s, µs | `net-4KB` | No worse: met at this rate |
+| p50 with 10,000 sessions, µs | `net-sessions` | 1.5 times the p50 of 600: met |
+| p50 of 600 separate clients, ms | `net-clients` | Half: met, against an overloaded baseline |
+| Throughput in overload, M/s | `net-overload` | 2 times: missed |
+| Quiet firms' p50 in that overload, µs | `net-overload` | 4 times the p50 at 1.5M/s: missed |
+| Their p99, ms | `net-overload` | 20 times that p50: missed |
+| 0.1M/s | `answer-0.1M` | 0.8 times Aeron Cluster's: missed |
+| 1.5M/s | `answer` | The same: missed |
+| 0.1M/s with `AF_XDP` on veth devices | `xdp-0.1M` | Half of Aeron Cluster's, which uses kernel UDP: missed |
+| 1.5M/s with `AF_XDP` | `xdp` | The same: missed |
+| p50 with one replica down, µs | `replica-down` | 1.2 times the standard p50: met in two of three runs |
+| p50 of a run's first 10 ms, µs | `standard` | The standard p50: missed |
+| p99 of the worst 10 ms in a burst of 10M/s for 100 ms, ms | `burst` | 1: missed |
+| The first order after 1 s of silence, µs | `after-silence` | The standard p50: missed |
+| p99 of 2,000 sessions that send at once, ms | `2000-sessions` | 1: missed |
+| Small orders' p50 beside 1 GB/s of 4 KB orders, µs | `beside-large` | 1.5 times the standard p50: missed |
+| p50 with `durability = "disk"`, in bare syncs. One replica is on the disk, and all of 1.5M/s commit | `disk` | 5: met in two of three runs |
+| A subscriber reads 64 B orders, M/s | `behind-commit` | 10: met |
+| An echoing engine, M/s | `behind-commit` | 10: met |
+| A replica that catches up, M/s | `behind-commit` | 10: missed |
+| `slotlog verify`, M/s | `behind-commit` | 10: missed |
+| All are logged in after, s | `gateway-users` | 10: met |
+| Answered, M/s | `gateway-users` | 1.5: missed |
+| Messages, M/s | Market data | 3: met |
+| p50 added to an `OutputReader`'s latency, µs | Market data | 30: met in two of three runs |
+
+The gateway's targets, 2 times the baseline's network commit at 0.1M/s and 2.4 times at 1.5M/s, were missed too.
+
+Aeron Cluster 1.54.4 had a p50 of 42 us (40-43) at 0.1M/s and 96 us (67-100) at 1.5M/s, where the answer of `e9c34fec` had 92 (90-95) and 185 us (167-220). Those were
+[alternating runs of 2 s](answer-path.md) on a busy Xeon machine. There, 4 KB orders at 100,000/s had a p50 of 208 us, against the baseline's 142.
 
 ## Earlier runs
 
