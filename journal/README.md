@@ -153,6 +153,7 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [What the fixes after 0.3.0 cost](cost-of-fixes.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Separate machines that stall](stalling-machines.md)
+- [Figures from runs of 10 s](ten-second-figures.md)
 
 ## Tests and reviews
 

@@ -5,3 +5,4 @@
 - **Fix:** A member of a full view that leaves only because of one peer's offer records a failure of the other peer. The liar is then replaced within 0.7 s for all 21 seeds.
 - **Cost:** A readmitted liar's accusation is followed too, whatever its record. That pair still fails if the liar misbehaves in it, and the probation bounds how often.
 - **Test:** `LatencyBound.EarlierExclusionOfAnAccuserDoesNotProtectALiar`.
+- **Review:** An independent test, by a model, found no refusal in about 25 combinations of the adversary's behaviors and ten partial partitions. No behavior times an accusation to exploit the cost above.
