@@ -50,6 +50,17 @@ The steal time, in vCPU-seconds, is in parentheses.
 | `gateway-0.1M` | 0.100 / 153 / 322 / 0.3 (0.0) | 0.100 / 165 / 387 / 0.3 (0.0) | 0.100 / 159 / 416 / 0.3 (0.0) |
 | `gateway-mix` | 1.500 / 799 / 3654 / 218 (0.0) | 1.500 / 831 / 7307 / 196 (0.1) | 1.500 / 840 / 5145 / 214 (0.1) |
 
+## The gateway with stolen cycles
+
+Three alternating, verified rounds of `slotlog bench --transport network --interface gateway --duration 60` beside `steal_cycles --share 0.05`, with the same builds and method. A cell is the p50 / p99 in ms.
+
+| Build | Answered, M/s | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| 0.4.0 | 1.22 to 1.30 | 23.5 / 46,439 | 14.6 / 40,534 | 13.4 / 40,534 |
+| `c3c62e36` | 1.50 | 4.3 / 1,602 | 2.9 / 249 | 2.5 / 217 |
+
+In the runs of `c3c62e36`, the vCPUs also waited 63, 19 and 0.9 s for their host. Part of the gain is the benchmark's, which has fewer spinning threads.
+
 ## Beside Aeron Cluster
 
 Three alternating rounds of 10 s with 64 B at 1.5M/s, on 28 cores of another such machine whose other four ran tests at low rates. The logs were on tmpfs. Aeron Cluster 1.54.4 ran first in each round: pinned, spinning,
@@ -66,4 +77,3 @@ unencrypted, with one session and a warm-up of 5 s. slotlog was `dd1eba0e` with 
 - The ranges of `clients` overlap, so these runs show no gain there. Nor do they for the answers' p50.
 - The first round of 0.4.0 fell behind in `5M`, had half its later rate in `overload`, and had its worst p99 in `sessions`. The cause is not established; the steal time does not explain it.
 - The gateway's p50 is 2.5 times that of 0.4.0 at 0.1M/s, and 1.9 times at 1.5M/s. The former is [the durable watermark](answer-tail.md#where-the-time-goes). These runs do not separate it from the fewer threads in the latter, where the generator's lag doubled.
-- No run here had `steal_cycles`. The manual's verdict on the gateway with stolen cycles rests on [runs of 6 s](recovery-after-stalls.md#the-gateway).
