@@ -223,6 +223,8 @@ bool BuildCheck::start_serving() {
   phase_ = Phase::kServing;
   served_index_ = state_->get_index();
   mark_.store_mark(state_->get_mark());
+  // The engine may have diverged already, and may stop before its next step.
+  update_mark();
   return true;
 }
 
