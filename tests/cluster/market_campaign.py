@@ -10,15 +10,17 @@ from harness.market_campaign import MarketCampaign
 from harness.market_checker import (CommandResult, LogState, Probe, find_double_owners,
                                     find_missing_owners, find_omissions, find_wrong_answers,
                                     replay_log)
+from harness.network import CLIENT_HOST, Network
 
-STEP_COUNT = 50
+STEP_COUNT = 60
 
 
 @pytest.mark.parametrize("transport", ["network"])
-def test_each_key_has_one_owner(cluster: Cluster, request: pytest.FixtureRequest,
+def test_each_key_has_one_owner(cluster: Cluster, network: Network, request: pytest.FixtureRequest,
                                 record_property: Callable[[str, object], None]) -> None:
-    campaign = MarketCampaign(cluster, request.config.getoption("--campaign-seed"))
-    campaign.run_steps(STEP_COUNT)
+    with network.enter_host(CLIENT_HOST):
+        campaign = MarketCampaign(cluster, network, request.config.getoption("--campaign-seed"))
+        campaign.run_steps(STEP_COUNT)
     for name, count in sorted(campaign.counts.items()):
         record_property(name, count)
 

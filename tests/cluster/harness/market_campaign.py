@@ -20,7 +20,8 @@ from harness.market_checker import (CommandResult, LogState, Probe, compute_key_
                                     find_double_owners, find_missing_owners, find_omissions,
                                     find_state, find_wrong_answers, list_trading_partitions,
                                     replay_log)
-from harness.market_site import PLACEMENT, MarketSite, find_base_port
+from harness.market_site import NETWORK_CUTS, MarketSite
+from harness.network import Network
 from harness.ouch import format_enter_order, get_token
 from harness.waiting import TIMEOUT_FACTOR, TIMEOUT_SECONDS, wait_until
 
@@ -50,10 +51,10 @@ class Command:
 class MarketCampaign:
     """`seed` determines the steps. Their interleaving, and so the repairs, vary between runs."""
 
-    def __init__(self, cluster: Cluster, seed: int) -> None:
+    def __init__(self, cluster: Cluster, network: Network, seed: int) -> None:
         self.cluster = cluster
         self.random = random.Random(seed)
-        self.site = MarketSite(cluster, HASH_PARTITION_COUNT)
+        self.site = MarketSite(cluster, network, HASH_PARTITION_COUNT)
         self.counts: Counter[str] = Counter()
         self._tokens = itertools.count(1)
         self._logs: list[list[LogState]] = []
@@ -68,7 +69,8 @@ class MarketCampaign:
         steps: list[Callable[[], None]] = []
         for number in range(step_count):
             if not steps:
-                steps = [*[self.run_operators] * 9, *[self.move_and_close] * 3,
+                steps = [*[self.run_operators] * 9, *[self.run_operators_with_cut] * 5,
+                         *[self.move_and_close] * 3,
                          *[self.take_copies] * 3, *[self.recover_partition] * 2,
                          *[self.rebuild_partition] * 2, *[self.repair_market] * 3,
                          self.promote_unplanned, self.promote_planned, self.add_partition]
@@ -116,13 +118,17 @@ class MarketCampaign:
             self._results.append(CommandResult(arguments, json.loads(stdout), previous_indexes))
         return subprocess.CompletedProcess(arguments, process.wait(), stdout, stderr)
 
+    def run_procedure(self, commands: list[Command]) -> None:
+        for command in commands:
+            self.run_command(command, SHORT_TIMEOUT_SECONDS)
+
     def choose_move(self) -> list[str]:
         keys = self.random.sample(KEYS, self.random.randint(1, len(KEYS)))
         return ["move-keys", *keys, "--to", str(self.choose_partition())]
 
     def format_addition(self) -> list[str]:
-        return ["add-partition", "--partition", str(self.site.partition_count), *PLACEMENT,
-                "--base-port", str(find_base_port(MAX_PARTITION_COUNT))]
+        return ["add-partition", "--partition", str(self.site.partition_count),
+                *self.site.allocate_placement()]
 
     def format_close(self) -> list[str]:
         """Closes the latest day of the previous audit."""
@@ -242,10 +248,6 @@ class MarketCampaign:
 
     def run_operators(self) -> None:
         """Two operators work at once, while one partition may be paused, down, or have a liar."""
-        def run_procedure(commands: list[Command]) -> None:
-            for command in commands:
-                self.run_command(command, SHORT_TIMEOUT_SECONDS)
-
         fault = self.random.choice(["none", "none", "pause", "kill", "liar"])
         partition, replica_id = self.choose_partition(), self.random.randrange(3)
         behavior = self.random.choice(LIAR_BEHAVIORS)
@@ -256,7 +258,7 @@ class MarketCampaign:
         if fault == "liar":
             self.site.start_liar(partition, replica_id, behavior)
         with self.probe_continuously(), ThreadPoolExecutor(len(procedures)) as pool:
-            futures = [pool.submit(run_procedure, commands) for commands in procedures]
+            futures = [pool.submit(self.run_procedure, commands) for commands in procedures]
             time.sleep(delay_seconds)
             if fault == "pause":
                 self.site.signal_replicas(partition, signal.SIGSTOP)
@@ -268,6 +270,23 @@ class MarketCampaign:
                 self.site.signal_replicas(partition, signal.SIGCONT)
         if fault == "liar":
             self.site.kill_processes(partition, (f"replica-{replica_id}",))
+
+    def run_operators_with_cut(self) -> None:
+        """The cut can end while commands run, so that their retransmitted requests arrive late."""
+        cut, partition = self.random.choice(NETWORK_CUTS), self.choose_partition()
+        host = self.random.randrange(3)
+        delay_seconds, cut_seconds = self.random.random(), 4 * self.random.random()
+        procedures = [self.choose_commands(), self.choose_commands()]
+        print(f"  cut of {cut}: partition {partition}, host {host}, {cut_seconds:.1f} s")
+        self.counts[f"cut_{cut}"] += 1
+        with self.probe_continuously(), ThreadPoolExecutor(len(procedures)) as pool:
+            futures = [pool.submit(self.run_procedure, commands) for commands in procedures]
+            time.sleep(delay_seconds)
+            self.site.cut_network(partition, cut, host)
+            time.sleep(cut_seconds)
+            self.site.network.heal()
+            for future in futures:
+                future.result()
 
     def move_and_close(self) -> None:
         """Copies are taken at a random point of the procedure."""
@@ -298,8 +317,7 @@ class MarketCampaign:
         partition_count = self.site.partition_count
         with self.probe_continuously(), ThreadPoolExecutor(1) as pool:
             future = pool.submit(self.run_command, addition, LONG_TIMEOUT_SECONDS)
-            for command in commands:
-                self.run_command(command, SHORT_TIMEOUT_SECONDS)
+            self.run_procedure(commands)
             future.result()
         if self.run_command(Command(addition.arguments), LONG_TIMEOUT_SECONDS).returncode != 0:
             self.site.start_missing_processes()

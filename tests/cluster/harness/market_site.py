@@ -1,51 +1,44 @@
-"""The nodes and engines of a market on loopback, and the procedures that replace its logs."""
+"""The nodes and engines of a market on three hosts, and the procedures that replace its logs."""
 
-import random
+import itertools
 import shutil
 import signal
-import socket
-from contextlib import ExitStack
 from pathlib import Path
 
 from harness.cluster import MEMNODES, NODES, REPLICAS, Cluster
 from harness.market import Market, get_partition_directory, read_config
+from harness.network import CLIENT_HOST, NODE_HOSTS, Network, get_address
 from harness.standby import copy_client_files, read_report, start_standby
 from harness.waiting import wait_until
 
 ENGINES = tuple(f"engine-{engine_id}" for engine_id in range(3))
 PROCESSES = ENGINES + REPLICAS + MEMNODES
-HOSTS = ("127.0.0.1", "127.0.0.2", "127.0.0.3")
-PLACEMENT = ("--hosts", ",".join(HOSTS), "--colocate-memnodes")
-PORTS_PER_PARTITION = 9
-
-
-def find_base_port(partition_count: int = 1) -> int:
-    """Returns the first of a range of free ports below the ephemeral ones."""
-    while True:
-        base_port = random.SystemRandom().randrange(17_000, 32_000)
-        try:
-            with ExitStack() as stack:
-                for offset in range(PORTS_PER_PARTITION * partition_count):
-                    for host in HOSTS:
-                        stack.enter_context(socket.socket()).bind((host, base_port + offset))
-            return base_port
-        except OSError:
-            continue
+NETWORK_CUTS = ("requests", "answers", "peers", "host")
+PLACEMENT = ("--hosts", ",".join(map(get_address, NODE_HOSTS)), "--colocate-memnodes")
+# Each installation gets a range of its own, below the ephemeral ports.
+BASE_PORTS = range(10_000, 32_000, 100)
 
 
 class MarketSite:
-    """In `cluster.nodes`, replica-0 of partition 1 is "replica-0@1"."""
+    """In `cluster.nodes`, replica-0 of partition 1 is "replica-0@1".
 
-    def __init__(self, cluster: Cluster, partition_count: int) -> None:
+    The caller's thread must be on the client host.
+    """
+
+    def __init__(self, cluster: Cluster, network: Network, partition_count: int) -> None:
         self.cluster = cluster
+        self.network = network
         self.market = Market(cluster)
         self.root = cluster.directory.parent
         self.copy_directory = self.root / "copy"
         self.partition_count = partition_count
         self._promotion_count = 0
-        cluster.initialize("--partitions", partition_count, *PLACEMENT, "--base-port",
-                           find_base_port(partition_count))
+        self._base_ports = itertools.cycle(BASE_PORTS)
+        cluster.initialize("--partitions", partition_count, *self.allocate_placement())
         self.start_missing_processes()
+
+    def allocate_placement(self) -> list[str]:
+        return [*PLACEMENT, "--base-port", str(next(self._base_ports))]
 
     def get_directory(self, partition: int) -> Path:
         return get_partition_directory(self.cluster.directory, partition)
@@ -55,6 +48,11 @@ class MarketSite:
 
     # Processes
 
+    def get_command_prefix(self, partition: int, node_id: int) -> list[str]:
+        address = read_config(self.cluster.directory, partition)["replica_addresses"][node_id]
+        host, = (host for host in NODE_HOSTS if address.startswith(f"{get_address(host)}:"))
+        return self.network.get_command_prefix(host)
+
     def start_process(self, partition: int, name: str) -> None:
         role, node_id = name.split("-")
         command: list[object] = [self.cluster.program, role, self.cluster.directory, "--partition",
@@ -63,7 +61,8 @@ class MarketSite:
             command = [self.cluster.bin_directory / "matching_engine",
                        self.get_directory(partition), "--replica", node_id]
         node = f"{name}@{partition}"
-        self.cluster.nodes[node] = self.cluster.start_process(node, command)
+        self.cluster.nodes[node] = self.cluster.start_process(
+            node, [*self.get_command_prefix(partition, int(node_id)), *command])
 
     def start_missing_processes(self) -> None:
         """Also starts a partition that was added, and waits until all are healthy."""
@@ -93,6 +92,21 @@ class MarketSite:
         for name in REPLICAS:
             self.cluster.nodes[f"{name}@{partition}"].send_signal(signal_number)
 
+    def cut_network(self, partition: int, cut: str, host: int) -> None:
+        """Drops packets until `network.heal()`. A cut of `host` affects all partitions."""
+        addresses = read_config(self.cluster.directory, partition)["replica_addresses"]
+        ports = "{ " + ", ".join(address.rpartition(":")[2] for address in addresses) + " }"
+        protocols = "meta l4proto { tcp, udp }"
+        if cut == "host":
+            self.network.isolate_host(host)
+        elif cut == "answers":
+            self.network.drop_packets(CLIENT_HOST, f"{protocols} th sport {ports}")
+        else:
+            operator = {"requests": "==", "peers": "!="}[cut]
+            for target in NODE_HOSTS:
+                self.network.drop_packets(target, f"ip saddr {operator} {get_address(CLIENT_HOST)} "
+                                                  f"{protocols} th dport {ports}")
+
     def cut_power(self, partition: int) -> None:
         self.kill_processes(partition)
         cluster_id = read_config(self.cluster.directory, partition)["cluster_id"]
@@ -103,6 +117,7 @@ class MarketSite:
         node = f"replica-{replica_id}@{partition}"
         self.cluster.stop_nodes(node)
         self.cluster.nodes[node] = self.cluster.start_process(f"liar@{partition}", [
+            *self.get_command_prefix(partition, replica_id),
             self.cluster.bin_directory / "slotlog-adversary", self.get_directory(partition),
             "--id", replica_id, "--behavior", behavior])
         self.wait_until_healthy(partition)
@@ -157,8 +172,8 @@ class MarketSite:
         successor = self.root / "rebuilt"
         result = self.cluster.run_command(
             "init", "--from-cluster", self.cluster.directory, "--partition", partition,
-            "--from-archive", self.get_copy_directory(partition), *PLACEMENT, "--base-port",
-            find_base_port(partition + 1), directory=successor)
+            "--from-archive", self.get_copy_directory(partition), *self.allocate_placement(),
+            directory=successor)
         assert result.returncode == 0, result
         source = get_partition_directory(successor, partition)
         target = self.get_directory(partition)
@@ -182,8 +197,8 @@ class MarketSite:
         if not is_planned:
             destroy_site()
         result = self.cluster.run_command(
-            "promote", "--standby", self.copy_directory, *PLACEMENT, "--base-port",
-            find_base_port(self.partition_count), *["--planned"] * is_planned, directory=site)
+            "promote", "--standby", self.copy_directory, *self.allocate_placement(),
+            *["--planned"] * is_planned, directory=site)
         assert result.returncode == 0, result
         if is_planned:
             destroy_site()

@@ -1,9 +1,13 @@
 """Hosts in private network namespaces, joined by a bridge with an MTU of 1500."""
 
+import ctypes
 import errno
 import json
 import os
 import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import IO
 
 NODE_HOSTS = (0, 1, 2)
 CLIENT_HOST = 3
@@ -20,6 +24,11 @@ def run_ip(arguments: str, stdin: str = "") -> None:
     result = subprocess.run(["ip", *arguments.split()], input=stdin, text=True, capture_output=True)
     if result.returncode != 0:
         raise RuntimeError(f"ip {arguments} exited with {result.returncode}: {result.stderr}")
+
+
+def set_namespace(file: IO[bytes]) -> None:
+    if ctypes.CDLL(None, use_errno=True).setns(file.fileno(), 0) != 0:
+        raise OSError(ctypes.get_errno(), f"setns failed for {file.name}")
 
 
 class NamespacesUnavailableError(Exception):
@@ -74,6 +83,17 @@ class Network:
 
     def get_command_prefix(self, host: int) -> list[str]:
         return ["nsenter", f"--net=/run/netns/{self._get_namespace(host)}"]
+
+    @contextmanager
+    def enter_host(self, host: int) -> Iterator[None]:
+        """Moves this thread to `host`, with the threads and processes that it starts."""
+        with (open("/proc/thread-self/ns/net", "rb") as original,
+              open(f"/run/netns/{self._get_namespace(host)}", "rb") as namespace):
+            set_namespace(namespace)
+            try:
+                yield
+            finally:
+                set_namespace(original)
 
     def _run_nft(self, script: str) -> None:
         """The rules are on the bridge, because AF_XDP bypasses those of a host."""
