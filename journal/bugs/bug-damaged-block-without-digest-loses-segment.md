@@ -9,7 +9,9 @@ scrub has no digest.
 
 **Fix.** If no signed copy exists, a last pass stores the segment without that block. The engine is `lagging` until it is repaired.
 
-**Open.** The block itself has one copy, which [proves nothing](../inherent-limits.md#one-engines-files-prove-nothing). A stream that reaches it
+**Left open in 0.3.** The block itself has one copy, which [proves nothing](../inherent-limits.md#one-engines-files-prove-nothing). A stream that reaches it
 ends, so the original reproduction still fails. An operator who trusts the intact `.output` file can copy it.
 
-**Tests.** `OutputRepairTest.ADamagedBlockWithoutADigestLosesNoOtherBlock`, whose check of that block is expected to fail.
+**Tests.** `OutputRepairTest.ADamagedBlockWithoutADigestLosesNoOtherBlock`, whose check of that block was expected to fail.
+
+**Since 0.4.** A block that another engine holds is repaired: `ImportTest.ADamagedBlockAtOneOfTwoHoldersLosesNoOtherBlock`. [A single copy](bug-only-copy-of-output-is-not-fetched.md) is the case that remains.

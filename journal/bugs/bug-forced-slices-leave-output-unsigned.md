@@ -9,9 +9,11 @@ engine could fetch nothing, and a stream ended as `kNotRetained`.
 
 **Fix.** The fetcher stores a slice only after both passes for signed segments have ended without a timeout.
 
-**Open.** A faulty peer can still force a slice of a segment that has no valid vote. It could also withhold that segment, see
+**Left open in 0.3.** A faulty peer can still force a slice of a segment that has no valid vote. It could also withhold that segment, see
 [the limits](../inherent-limits.md#one-engines-files-prove-nothing).
 
 **Cost.** Up to three more requests per segment if the peers' boundaries differ.
 
 **Tests.** `FaultyOutputPeerTest.ForcesNoSliceOfASignedSegment`.
+
+**Since 0.4.** The log certifies output, so vote files and this case are gone.

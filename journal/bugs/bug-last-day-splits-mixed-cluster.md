@@ -1,4 +1,4 @@
-# A resend with a last day causes view changes during a rolling upgrade (partly fixed)
+# A resend with a last day causes view changes during a rolling upgrade
 
 **Found by.** An independent test of the fixes, by a model.
 
@@ -10,9 +10,11 @@
 no such resend to a peer whose pings lack them. The censorship timer still runs, so a liar gains nothing from claiming 0.3.0. A client that
 also sends its orders unsigned to all replicas, as the library does, now causes no view change instead of 41 in 10 s.
 
-**Open.** If the old replica lacks the unsigned order, it is excluded so that the order can commit: a faulty firm caused 7 to 12 view
+**Left open in 0.3.** If the old replica lacks the unsigned order, it is excluded so that the order can commit: a faulty firm caused 7 to 12 view
 changes in 10 s. The signature covers the field, so a forwarder cannot omit it. A second signature without it would let a
 liar commit the orders in the next day. Exempting a peer that claims 0.3.0 from the timer would let a liar censor the gateways.
 A full fix needs a logged decision that all replicas are upgraded.
 
-**Test.** `Administration.PeerOfTheEarlierReleaseGetsNoLastDay`, whose last check is expected to fail.
+**Test.** `Administration.PeerOfTheEarlierReleaseGetsNoLastDay`, whose last check was expected to fail.
+
+**Since 0.4.** Links require one wire version, so no mixed cluster exists.

@@ -8,9 +8,9 @@
 arrival answers with the closed day. One that reads the query late, or has restarted since the close, answers with the next day. The liar then has the deciding vote.
 It cannot choose a day that no correct replica reports, and a login that names its session does not use the answer.
 
-**Open.** No rule over these answers fixes it: with two answers for one day and one for the other, the single answer may be the liar's or the only accurate one.
+**Left open in 0.3.** No rule over these answers fixes it: with two answers for one day and one for the other, the single answer may be the liar's or the only accurate one.
 Requiring three would stop all logins while a replica is down.
 
-**Tests.** `SessionReportsTest.LiarAndLaggingReplicaDoNotChooseTheClosedDay` is expected to fail. `LiarCannotChooseADayThatNoCorrectReplicaReports` shows the bound.
+**Tests.** `SessionReportsTest.LiarAndLaggingReplicaDoNotChooseTheClosedDay` was expected to fail. `LiarCannotChooseADayThatNoCorrectReplicaReports` shows the bound.
 
-**Since 0.4.** [The log decides](../gateway-sessions.md), and this mechanism and its tests are replaced.
+**Fixed in 0.4.** An open commits only in its day: `TradingDays.OpenCommitsOnlyInItsDay`, `SessionReportsTest.OneLiarEndsNoDay`.

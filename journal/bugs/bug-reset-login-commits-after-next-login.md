@@ -14,9 +14,9 @@ that it accepted before that time.
 lose their orders if they are reset before their sessions open, as all such connections did in 0.3.0. Each logs an empty
 session.
 
-**Open.** With a FIN in place of the reset, the same rule would drop the first batch after each restart. That case
+**Left open in 0.3.** With a FIN in place of the reset, the same rule would drop the first batch after each restart. That case
 [remains](bug-closed-login-commits-after-next-login.md).
 
 **Test.** `test_ended_login_submits_no_order_after_a_later_session`.
 
-**Since 0.4.** [The log decides](../gateway-sessions.md), and this mechanism and its tests are replaced.
+**Fixed in 0.4,** with a FIN too: [the log decides](../gateway-sessions.md).

@@ -27,8 +27,8 @@ packet loss, and one order per round trip after a cut of 0.3 s or with a round t
 per round trip, and a threshold that scales with the round trip.
 
 **Tests.** `test_saturated_client_link_carries_few_resends` (6.4 to 7.5 bytes per byte of payload and replica before, 2.5 to 3.0 after), `SendBacklogTest`, and the two probe tests of
-`SingleFirmPathTest`. Mutations show that the unit tests fail without the fixes. The last check of `SaturatedNetwork.ResendsDoNotAccumulateOnAClientsLinks`, `UnequalSharesOfAClientsLinkKeepTheView` and
-`LongQueueCausesNoRefusal` are expected to fail. For its first second, a sudden delay of 1 s gives a client [the same inputs as an outage](../inherent-limits.md#silence-cannot-cause-refusals-within-80-ms).
+`SingleFirmPathTest`. Mutations show that the unit tests fail without the fixes. `SaturatedNetwork.ResendsDoNotAccumulateOnAClientsLinks` and `UnequalSharesOfAClientsLinkKeepTheView` pass, and
+`LongQueueCausesNoRefusal` is expected to fail. For its first second, a sudden delay of 1 s gives a client [the same inputs as an outage](../inherent-limits.md#silence-cannot-cause-refusals-within-80-ms).
 
 **Long cuts.** After a cut of 1.3 s at 1,000 orders/s, some order waited over 450 ms longer in 8 of 20 cuts with this fix, and in 6 of 20 before it.
 Probing a stalled stream for 4 s instead of 1 s, at least every 100 ms, gave 17 of 60. A larger sample showed [a regression](bug-deferred-resend-prolongs-outage.md), so the probes now last 3 s.

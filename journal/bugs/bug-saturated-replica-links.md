@@ -26,10 +26,10 @@ Runs of 8 s on a busy machine, with `tc tbf` on each replica's host:
 | 20 Mbit/s | 50,000 orders/s | Without | 3 | 1,328 to 21,519 | 3 | 75 to 76 |
 | 20 Mbit/s | 50,000 orders/s | With | 3 | 13,852 to 33,917 | 1 | 9 to 33 |
 
-**Open.** A sudden queue still changes the view, because it makes a member silent before a late pong arrives. At 4 Mbit/s and 50,000 orders/s nothing commits:
+**Left open at first.** A sudden queue still changes the view, because it makes a member silent before a late pong arrives. At 4 Mbit/s and 50,000 orders/s nothing commits:
 clients resend whole windows, each replica forwards them to both peers, and the queues outlast the longest timeout of 1 s.
 
 **Failed attempts.** None of these had a clear effect beside the second fix, in three runs per combination, so none was kept: fewer pings to a peer with a send backlog; no repeated
 positions or seals to it; no forwarded resend to it at the start of a view; a forwarding interval that grows with the resend's size.
 
-**Tests.** `SaturatedNetwork.RepeatsDoNotStopCommits` and `LightLoadCommitsOnVerySlowLinks`. `SaturationKeepsTheView` on the signed path, `SaturationOfVerySlowLinksKeepsTheView` and `VerySlowLinksKeepCommitting` are expected to fail.
+**Tests.** `SaturatedNetwork.RepeatsDoNotStopCommits` and `LightLoadCommitsOnVerySlowLinks`. `SaturationKeepsTheView` on the signed path, `SaturationOfVerySlowLinksKeepsTheView` and `VerySlowLinksKeepCommitting` were expected to fail, and pass since the [congestion window](../flow-control.md#saturated-links).

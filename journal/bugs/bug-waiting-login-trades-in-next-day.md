@@ -15,10 +15,10 @@ two replicas report that they committed the close after its arrival.
 **Cost.** One more round trip and poll per login, about 12 ms on a busy host, with a query that a replica of 0.3.0 refuses. A login waits for engines that have not reached its day.
 If only two replicas answer and date the close on different sides of the request, the login is rejected at its timeout.
 
-**Open.** The kernel dates only a socket's latest input, so a login counts as new if the client sends more after the close while the gateway
+**Left open in 0.3.** The kernel dates only a socket's latest input, so a login counts as new if the client sends more after the close while the gateway
 is stalled. The connection's age is no substitute: a client may connect before the close and log in after it. The times are not
 stored, so two replicas that have restarted since the close take it for an old one.
 
-**Tests.** `test_gateway_login_day.py`, in which that case is expected to fail, and `SessionReportsTest`.
+**Tests.** `test_gateway_login_day.py`, in which that case was expected to fail, and `SessionReportsTest`.
 
-**Since 0.4.** [The log decides](../gateway-sessions.md), and this mechanism and its tests are replaced.
+**Fixed in 0.4.** [The log decides](../gateway-sessions.md) the day. `test_login_at_a_paused_gateway_does_not_trade_in_the_next_day` shows it.

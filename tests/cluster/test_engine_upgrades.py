@@ -553,6 +553,17 @@ def test_runbook_for_accepting_a_build(exchange: Exchange) -> None:
     with exchange.open_reader(3, previous_index=fill_index, from_output_generation=1) as reader:
         assert exchange.read_texts(reader, 1) == ["b"]
 
+    # The manual's way to start at the end of the output.
+    with exchange.open_reader(2**63 - 1) as reader:
+        wait_until(lambda: reader.wait(0.1) or reader.get_stream_state(0).status.name == "OPEN",
+                   "the stream beyond the end opens")
+        assert reader.get_stream_state(0).last_sequence == 3
+        stream = reader.open_stream(0, 4, from_generation=reader.get_cluster_generation(),
+                                    from_output_generation=reader.get_output_generation(0))
+        wait_until(lambda: reader.wait(0.1)
+                   or reader.get_stream_state(stream).status.name == "OPEN",
+                   "the stream at the end opens")
+
     tail_arguments = ("tail", "--output", "--firm", 0, "--from", 3)
     result = exchange.cluster.run_command(*tail_arguments)
     assert (result.returncode, result.stdout) == (1, "") and "void" in result.stderr
