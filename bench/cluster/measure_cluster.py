@@ -21,6 +21,7 @@ import failover_scenarios  # noqa: E402
 import fault_scenarios  # noqa: E402
 import load_scenarios  # noqa: E402
 import restart_scenarios  # noqa: E402
+import return_scenarios  # noqa: E402
 import trace_scenarios  # noqa: E402
 from measurement import MeasurementError, Options, add_common_arguments, make_options  # noqa: E402
 
@@ -43,6 +44,10 @@ SCENARIOS: dict[str, Callable[[Options], str]] = {
     "frequent-pauses": failover_scenarios.measure_frequent_pauses,
     "rejoin": partial(fault_scenarios.measure_rejoin, outage_seconds=10),
     "rejoin-3s": partial(fault_scenarios.measure_rejoin, outage_seconds=3),
+    **{f"return-{fault}": partial(return_scenarios.measure_return, fault=fault)
+       for fault in return_scenarios.OUTAGE_SECONDS},
+    "second-fault": return_scenarios.measure_second_fault,
+    "no-fault": return_scenarios.measure_no_fault,
     "restart": restart_scenarios.measure_restart,
     "hand-over": administration_scenarios.measure_handover,
     "add-firm": administration_scenarios.measure_add_firm,
