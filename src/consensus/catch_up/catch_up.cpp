@@ -22,12 +22,19 @@ CatchUp::CatchUp(Context& context, Ledger& ledger, const FailureDetector& detect
       fetches_{PeerFetch(context, ledger, detector, context.peers[0], required_),
                PeerFetch(context, ledger, detector, context.peers[1], required_)} {}
 
-// In a pair view the other member has the data, and neither peer may delay the view change.
+// In a pair view the other member has the data, and neither peer may delay the view change for
+// longer than the round has lasted. A long round outlasts many views, and both peers' responses
+// would share this replica's link.
 void CatchUp::reset_view() {
   required_.reset();
   if (context_.phase != Phase::kViewChange) return;
-  if (!is_member(context_.get_view(), get_primary().get_peer())) primary_index_ ^= 1U;
-  resume_time_ = std::min(resume_time_, context_.get_time() + context_.delay_threshold);
+  const MonotonicTime now = context_.get_time();
+  const MonotonicTime earliest_time = now + context_.delay_threshold;
+  resume_time_ =
+      std::min(resume_time_, earliest_time + (round_ ? now - round_->start_time : Duration{}));
+  if (resume_time_ <= earliest_time && !is_member(context_.get_view(), get_primary().get_peer())) {
+    primary_index_ ^= 1U;
+  }
 }
 
 void CatchUp::advance_fetch() {
@@ -77,9 +84,12 @@ void CatchUp::store_batches() {
   if (const std::size_t byte_count = get_primary().store_batches(); byte_count != 0) {
     extend_pause(byte_count);
     get_secondary().follow_ledger();
-  } else if (get_secondary().store_batches() != 0 && !is_secondary_paused()) {
+  } else if (const std::size_t secondary_byte_count = get_secondary().store_batches();
+             secondary_byte_count != 0 && !is_secondary_paused()) {
     primary_index_ ^= 1U;
     resume_time_ = context_.get_time();
+    // Two equally fast peers would otherwise take turns, and neither would earn a pause.
+    extend_pause(secondary_byte_count);
   }
   // The fetch itself made this progress, so the next request need not wait.
   if (stalled_number_ == committed) stalled_number_ = ledger_.get_committed().batch_number;

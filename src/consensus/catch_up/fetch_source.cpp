@@ -34,9 +34,7 @@ void FetchSource::send_request(std::uint64_t first_batch_number, const Position&
 }
 
 bool FetchSource::has_timed_out() {
-  return request_ &&
-         (is_silent() || context_.clock.is_due(request_->start_time + 2 * context_.timeout +
-                                               read_timeout_.get_delay()));
+  return request_ && context_.clock.is_due(request_->start_time + get_request_timeout());
 }
 
 bool FetchSource::is_expected(const FetchResponse& response) const {
@@ -50,6 +48,7 @@ void FetchSource::skip_response(const FetchResponse& response) {
 }
 
 bool FetchSource::add_response(const FetchResponse& response) {
+  if (!response.records.empty()) silence_time_ = context_.get_time() + get_request_timeout();
   request_->byte_count += response.records.size();
   request_->is_committed = response.is_committed;
   return request_->byte_count <= kMaxFetchBytes + kMaxBatchRecordSize;

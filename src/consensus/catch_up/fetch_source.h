@@ -14,7 +14,10 @@ class FetchSource {
   [[nodiscard]] ReplicaId get_other_peer() const {
     return get_third_replica(context_.get_id(), peer_);
   }
-  [[nodiscard]] bool is_silent() const { return detector_.is_silent(peer_); }
+  // On a slow link the pongs wait behind the responses, so those count too.
+  [[nodiscard]] bool is_silent() const {
+    return detector_.is_silent(peer_) && context_.get_time() >= silence_time_;
+  }
   // How long the peer takes to send `byte_count` bytes; 0 without a recent measurement.
   [[nodiscard]] Duration estimate_duration(std::size_t byte_count) const;
 
@@ -62,6 +65,9 @@ class FetchSource {
     MonotonicTime end_time;
   };
 
+  [[nodiscard]] Duration get_request_timeout() const {
+    return 2 * context_.timeout + read_timeout_.get_delay();
+  }
   void measure_request(const Request& request);
 
   Context& context_;
@@ -71,6 +77,8 @@ class FetchSource {
   std::uint64_t last_request_id_ = 0;
   std::optional<Request> request_;
   std::optional<Request> next_;
+  // One request timeout after the last response with batches.
+  MonotonicTime silence_time_;
   // Of the last finished request.
   bool has_filled_budget_ = false;
   bool was_unanswered_ = false;
