@@ -48,6 +48,8 @@ struct ProcessState {
   MonotonicTime start_time = std::chrono::steady_clock::now();
   // The last that it stored.
   std::optional<Epoch> epoch;
+  // The previous Replica stopped to install a checkpoint.
+  bool has_installed = false;
   // Set from the stop of one Replica until the next one listens.
   std::optional<InterimStatus> interim_status;
   std::optional<membership::Agent> agent;
@@ -195,6 +197,7 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Thread
         lanes_.emplace_back(lane, create_lane, channels_, shared_status_, extensions.before_flush));
   }
   stored_state_.reset();
+  if (process.has_installed) maintenance_.note_installation();
   for (StageThread* thread : threads_.signers) {
     SignerChannel& channel = *channels_.signers[signers_.size()];
     thread->add_stage(signers_.emplace_back(authenticator_, channel, *channels_.ordering.poller));
@@ -342,7 +345,9 @@ bool run_instance(config::ClusterConfig& config, ReplicaId id, const ThreadPlan&
   };
   try {
     process.epoch ? retry_restart_step(create_replica) : create_replica();
+    process.has_installed = false;
     if (replica->run_until_stopped()) return true;
+    process.has_installed = true;
   } catch (const protocol::FirmCapacityError& error) {
     if (config.get_firm_capacity() == protocol::kMaxFirmCount) throw;
     config.settings.spare_firm_count += config.get_firm_capacity();

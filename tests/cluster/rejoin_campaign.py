@@ -20,6 +20,8 @@ from harness.waiting import wait_until
 FAULTY_NODE = "replica-2"
 # By then a log at the standard rate has checkpoints, and a wiped replica installs one.
 FAULT_OFFSET_SECONDS = 3
+# The same with 10,000 sessions, whose checkpoint interval is longer.
+LONG_LOG_SECONDS = 15
 MAX_REJOIN_SECONDS = 10
 SECOND_FAULT_DELAY_SECONDS = 15
 MAX_LATENCY_US = 1_000_000
@@ -116,6 +118,19 @@ def test_replica_returns(request: pytest.FixtureRequest, cluster: Cluster, load:
     assert read_report(bench)["latency_us"]["max"] < MAX_LATENCY_US
     if rejoin_seconds >= MAX_REJOIN_SECONDS:
         raise LateRejoinError(f"expected rejoin_seconds < {MAX_REJOIN_SECONDS}: {rejoin_seconds}")
+
+
+@pytest.mark.parametrize("transport", ["shm", "network"])
+def test_wiped_replica_installs_one_large_table(cluster: Cluster) -> None:
+    load = Load(1_500_000, 10_000)
+    start_with_product_defaults(cluster, load.session_count)
+    bench = start_load(cluster, load, LONG_LOG_SECONDS + 1 + MAX_REJOIN_SECONDS)
+    time.sleep(LONG_LOG_SECONDS)
+    inject_fault(cluster, "wipe")
+    rejoin_seconds = measure_rejoin_seconds(cluster)
+    assert read_report(bench)["latency_us"]["max"] < MAX_LATENCY_US
+    assert cluster.nodes[FAULTY_NODE].read_stderr().count("installed a peer's checkpoint") == 1
+    assert rejoin_seconds < MAX_REJOIN_SECONDS
 
 
 @pytest.mark.parametrize("fault", ["short_pause", "wipe"])

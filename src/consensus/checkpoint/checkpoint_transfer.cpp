@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/session_table.h"
+
 namespace slotlog::consensus {
 namespace {
 
@@ -53,8 +55,11 @@ void CheckpointTransfer::handle_progress(ReplicaId source, const LogProgress& pr
   const std::uint64_t previous =
       std::exchange(peers_[source].next_batch_number, progress.next_batch_number);
   const bool is_trimmed = progress.next_batch_number < first_batch_number;
+  // A larger table is older, and takes longer to install.
+  const std::uint64_t max_replay_bytes =
+      settings_.max_replay_bytes * SessionTable::get_interval_factor(table_size_);
   const bool is_far_ahead = log_size_ - std::min(log_size_, progress.log_size) >
-                            std::max(settings_.max_replay_bytes, progress.log_size);
+                            std::max(max_replay_bytes, progress.log_size);
   if (!is_trimmed && progress.next_batch_number > previous) {
     store_->hold_batches(source, progress.next_batch_number);
   }
@@ -72,7 +77,10 @@ void CheckpointTransfer::handle_progress(ReplicaId source, const LogProgress& pr
 void CheckpointTransfer::handle_offer(ReplicaId source, const CheckpointOffer& offer) {
   Peer& peer = peers_[source];
   const std::uint64_t end = offer.certificate.checkpoint.position.batch_number + 1;
-  const std::uint64_t first_batch_number = offer.is_far_ahead ? end : offer.first_batch_number;
+  const bool is_replaying = tick_ < replay_end_tick_;
+  if (is_replaying) note_installation();
+  const std::uint64_t first_batch_number =
+      offer.is_far_ahead && !is_replaying ? end : offer.first_batch_number;
   if (first_batch_number <= next_batch_number_ || offer.first_batch_number > end) return;
   if (peer.offer.first_batch_number == 0 || offer.certificate != peer.offer.certificate) {
     if (std::exchange(peer.has_verified_in_tick, true) ||

@@ -34,6 +34,11 @@ class CheckpointTransfer {
   [[nodiscard]] bool is_replacing_log() const;
   // The total size of the committed batch records.
   void set_log_size(std::uint64_t log_size) { log_size_ = log_size; }
+  // The size of this replica's newest encoded table.
+  void set_table_size(std::uint64_t table_size) { table_size_ = table_size; }
+  // This replica has just installed a checkpoint. Another installation would leave it as far
+  // behind, so it fetches all that the peers retain, until they no longer find it far behind.
+  void note_installation() { replay_end_tick_ = tick_ + settings_.timeout_tick_count; }
 
  private:
   struct Offer {
@@ -103,6 +108,9 @@ class CheckpointTransfer {
   std::uint64_t tick_ = 0;
   std::uint64_t next_batch_number_ = 0;
   std::uint64_t log_size_ = 0;
+  std::uint64_t table_size_ = 0;
+  // Before this tick, only trimmed batches cause an installation.
+  std::uint64_t replay_end_tick_ = 0;
   // Observes the peer without an offer, while the other has one.
   std::optional<CatchUpEstimator> estimator_;
   bool needs_checkpoint_ = false;

@@ -49,6 +49,7 @@ void Checkpointer::apply_batch(const BatchRecord& batch) {
 
 void Checkpointer::create_checkpoint() {
   ByteVector table = table_.encode_table(after_step_);
+  table_size_ = table.size();
   const Checkpoint checkpoint{table_.get_tip().position, hash_table(table)};
   store_->save_checkpoint(checkpoint, get_last_index(table_.get_tip()), std::move(table));
   if (certificates_.contains(checkpoint.position.batch_number)) return;

@@ -33,6 +33,8 @@ class Checkpointer {
     return table_.get_tip().position.batch_number + 1;
   }
   [[nodiscard]] const protocol::SessionTable& get_table() const { return table_; }
+  // Of the latest table that this object has encoded; 0 before the first.
+  [[nodiscard]] std::size_t get_table_size() const { return table_size_; }
   [[nodiscard]] std::size_t get_slot_count() const { return table_.get_slot_count(); }
   [[nodiscard]] const protocol::TradingDay& get_day() const {
     return table_.get_registry().get_day();
@@ -77,6 +79,7 @@ class Checkpointer {
   fetch::SendToPeer send_;
   std::function<void()> after_step_;
   protocol::SessionTable table_;
+  std::size_t table_size_ = 0;
   // Both are keyed by batch number. Each checkpoint is in exactly one.
   std::map<std::uint64_t, protocol::Checkpoint> uncertified_;
   std::map<std::uint64_t, protocol::CheckpointCertificate> certificates_;

@@ -13,6 +13,7 @@ struct TransferSettings {
   // A peer that serves this much of the log per timeout is fast enough at any distance.
   std::uint64_t sufficient_fetch_bytes = std::uint64_t{16} << 20;
   // A replica that lacks more than this, and more than it has, is offered the newest checkpoint.
+  // A large table multiplies this like the checkpoint interval.
   std::uint64_t max_replay_bytes = std::uint64_t{512} << 20;
 };
 

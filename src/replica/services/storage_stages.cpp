@@ -97,6 +97,7 @@ std::size_t MaintenanceStage::run_pass(MonotonicTime now) {
     const consensus::Status status = shared_status_->get_core_status(now);
     transfer_.set_log_size(
         std::max(checkpointer_.get_table().get_log_size(), status.fetch.committed_byte_count));
+    transfer_.set_table_size(checkpointer_.get_table_size());
     // A checkpointer that replays the local log needs nothing that the peers have trimmed.
     if (status.committed.position.batch_number >= checkpointer_.get_next_batch_number()) {
       transfer_.run_timers(now, status.committed.position.batch_number + 1, status.fetch);

@@ -53,6 +53,9 @@ class MaintenanceStage final : public Stage {
                    const protocol::Authenticator& authenticator, storage::ReplicaStorage& storage,
                    Channels& channels, const SharedStatus& shared_status);
 
+  // Before the first pass. See CheckpointTransfer::note_installation().
+  void note_installation() { transfer_.note_installation(); }
+
   std::size_t run_pass(MonotonicTime now) override;
   [[nodiscard]] MonotonicTime get_next_deadline() const override { return next_poll_time_; }
 

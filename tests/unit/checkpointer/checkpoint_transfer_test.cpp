@@ -6,6 +6,7 @@
 #include <random>
 
 #include "fetch/server.h"
+#include "protocol/session_table.h"
 #include "unit/checkpointer/replaced_keyring.h"
 
 namespace slotlog::consensus {
@@ -206,11 +207,48 @@ TEST_F(LongLogTest, EmptyReplicaInstallsACheckpointOfARetainedLog) {
   EXPECT_EQ(get_installed_batch_number(), 9000U);
 }
 
+TEST_F(LongLogTest, InstallationIsNotRepeatedUntilTheReplicaHasCaughtUp) {
+  const auto run_with_log_size = [this](std::uint64_t log_size) {
+    for (const ReplicaId id : {kCorrect, kFaulty}) extend_log(id, 9000, log_size);
+    run_ticks(3 * kSettings.timeout_tick_count, 10);
+  };
+  get_node(kFetcher).transfer.note_installation();
+  run_with_log_size(kSettings.max_replay_bytes + 1);
+  EXPECT_EQ(get_installed_batch_number(), 0U);
+  run_with_log_size(kSettings.max_replay_bytes);
+  run_with_log_size(kSettings.max_replay_bytes + 1);
+  EXPECT_EQ(get_installed_batch_number(), 9000U);
+}
+
+TEST_F(LongLogTest, InstallationIsRepeatedIfThePeersHaveTrimmed) {
+  get_node(kFetcher).transfer.note_installation();
+  for (const ReplicaId id : {kCorrect, kFaulty}) {
+    extend_log(id, 9000, kSettings.max_replay_bytes + 1);
+    get_node(id).trim_log(9000);
+  }
+  run_ticks(3);
+  EXPECT_EQ(get_installed_batch_number(), 9000U);
+}
+
 TEST_F(LongLogTest, ShortDistanceIsFetched) {
   extend_log(kCorrect, 9000, kSettings.max_replay_bytes);
   extend_log(kFaulty, 9000, kSettings.max_replay_bytes);
   run_ticks(100, 10);
   EXPECT_EQ(get_installed_batch_number(), 0U);
+}
+
+TEST_F(LongLogTest, LargeTableLengthensTheFetchedDistance) {
+  for (const ReplicaId id : {kCorrect, kFaulty}) {
+    get_node(id).transfer.set_table_size(2 * SessionTable::kHistoryBytesPerInterval);
+    extend_log(id, 9000, 4 * kSettings.max_replay_bytes);
+  }
+  run_ticks(100, 10);
+  EXPECT_EQ(get_installed_batch_number(), 0U);
+  for (const ReplicaId id : {kCorrect, kFaulty}) {
+    extend_log(id, 9000, 4 * kSettings.max_replay_bytes + 1);
+  }
+  run_ticks(3, 10);
+  EXPECT_EQ(get_installed_batch_number(), 9000U);
 }
 
 TEST_F(LongLogTest, ReplicaWithHalfOfTheLogFetchesTheRest) {
