@@ -1,5 +1,11 @@
 # A diverged engine could stop with a mark of served output
 
-- **Found by:** `SnapshotTest.ARestartReplaysASnapshotThatAPeerDisputes`, which failed under TSan in one `make test` and in 1 of about 180 repeats. The corrected program was refused as contradicting its served output.
-- **Cause,** inferred from the code: an engine that diverges before it starts serving stores its mark then, and clears it only in its next step. The test stops it in between.
-- **Fix:** `start_serving()` clears the mark at once. The failure is too rare to confirm that by repeats.
+- **Found by:** `SnapshotTest.ARestartReplaysASnapshotThatAPeerDisputes`, which failed under TSan in one `make test` and in 1 of about 180 repeats.
+- **Symptom:** The corrected program was refused as contradicting its served output. `status` could also show a diverged engine as `running`.
+- **Causes:** There were three. The first was inferred from the code, and its fix alone left 3 failures in 541 repeats.
+
+| Cause | Fix | Test in `BuildCheckTest`, which fails without the fix |
+|---|---|---|
+| An engine that diverged before it started to serve stored its mark, and cleared it only in its next step | `start_serving()` clears it at once | `AnEngineThatDivergedBeforeServingStoresNoMark` |
+| While two engines were at different indexes, an older equal mark replaced the verdict of a later one that differed | Marks below the latest compared index are ignored | `AnOlderEqualMarkDoesNotEndADivergence` |
+| The divergence ended when the last peer became unreachable, as during a stop of all engines | The mark stays unknown until a peer agrees | `ADivergedEngineStoresNoMarkAfterItsPeerHasStopped` |

@@ -66,7 +66,9 @@ bool PeerLinks::has_pending_work() const {
 bool PeerLinks::compare_marks(const ObjectClient::Source& peer) {
   for (const OutputMark& own : context_->progress.get_marks()) {
     const auto mark = std::ranges::find(peer.marks, own.index, &OutputMark::index);
-    if (mark != peer.marks.end()) has_other_output_[peer.engine] = mark->checksum != own.checksum;
+    if (mark == peer.marks.end() || own.index < compared_indexes_[peer.engine]) continue;
+    compared_indexes_[peer.engine] = own.index;
+    has_other_output_[peer.engine] = mark->checksum != own.checksum;
   }
   return has_other_output_[peer.engine];
 }

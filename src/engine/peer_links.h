@@ -35,6 +35,7 @@ class PeerLinks {
   // Oldest first.
   std::list<ObjectServer> servers_;
   ObjectClient client_;
+  protocol::PerReplica<protocol::LogIndex> compared_indexes_{};
   protocol::PerReplica<bool> has_other_output_{};
   MonotonicTime key_check_time_{};
 };

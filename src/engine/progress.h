@@ -33,8 +33,8 @@ class Progress {
   }
   // From the snapshot thread: how many peers it hears from, and how many of those differ.
   void set_peers(std::uint8_t peer_count, std::uint8_t differing_count) {
+    if (peer_count != 0) is_diverged_.store(differing_count == peer_count);
     peer_count_.store(peer_count);
-    is_diverged_.store(differing_count != 0 && differing_count == peer_count);
   }
 
   [[nodiscard]] std::vector<protocol::OutputMark> get_marks() const {
@@ -48,10 +48,11 @@ class Progress {
     const protocol::LogIndex index = durable_index_.load();
     return index == kUnknownIndex ? std::nullopt : std::optional(index);
   }
+  // By the latest comparison with any peer: the loss of all peers does not end a divergence.
   [[nodiscard]] bool is_diverged() const { return is_diverged_.load(); }
   [[nodiscard]] std::uint8_t get_peer_count() const { return peer_count_.load(); }
   [[nodiscard]] protocol::EngineState get_state(MonotonicTime now) const {
-    if (is_diverged_.load()) return protocol::EngineState::kDiverged;
+    if (is_diverged() && get_peer_count() != 0) return protocol::EngineState::kDiverged;
     const MonotonicTime caught_up_time = get_caught_up_time();
     return caught_up_time != MonotonicTime{} && now - protocol::kEngineStallTimeout < caught_up_time
                ? protocol::EngineState::kRunning

@@ -1,4 +1,6 @@
+#include "base/whole_file.h"
 #include "config/config_file.h"
+#include "config/layout.h"
 #include "unit/engine/engine_fixture.h"
 
 namespace slotlog::engine {
@@ -12,6 +14,16 @@ class BuildCheckTest : public EngineTest {
     start_engines();
     for (std::uint32_t replica = 0; replica < hosts_.size(); ++replica) wait_until_healthy(replica);
     commit_up_to(index);
+  }
+
+  // Engine 0 serves false output, and no snapshot is due.
+  void diverge_from_only_peer() {
+    hosts_[0].machine.false_output_index = 40;
+    start_engine(0);
+    start_engine(1);
+    run_until([&] { return hosts_[0].report.state == EngineState::kRunning; });
+    commit_up_to(60);
+    run_until([&] { return hosts_[0].report.state == EngineState::kDiverged; });
   }
 };
 
@@ -73,6 +85,49 @@ TEST_F(BuildCheckTest, AnEngineServesOnlyOnceItsDeclarationIsDurable) {
   EXPECT_EQ(hosts_[0].report.state, EngineState::kLagging);
   hosts_[0].max_durable_index = 50;
   wait_until_healthy(0);
+}
+
+TEST_F(BuildCheckTest, AnEngineThatDivergedBeforeServingStoresNoMark) {
+  hosts_[0].machine.false_output_index = 40;
+  hosts_[0].max_durable_index = 0;
+  start_engine(0);
+  start_engine(1);
+  last_index_ = 150;
+  run_until([&] {
+    return hosts_[0].report.state == EngineState::kDiverged && get_status(0).applied_index == 150;
+  });
+  const auto read_mark_file = [&] {
+    return read_whole_file(config::get_live_state_path(config_, {link::Role::kEngine, 0})).value();
+  };
+  // The engine stops after the step in which it starts to serve.
+  const ByteVector initial_bytes = read_mark_file();
+  hosts_[0].max_durable_index = 150;
+  run_until([&] { return read_mark_file() != initial_bytes; });
+  hosts_[0].machine.false_output_index = 0;
+  start_engine(0);
+  EXPECT_NO_THROW(commit_up_to(250));
+}
+
+TEST_F(BuildCheckTest, AnOlderEqualMarkDoesNotEndADivergence) {
+  diverge_from_only_peer();
+  // The only common mark is now the one before the first entry.
+  hosts_[1].max_sent_index = last_index_++;
+  run_until([&] { return get_status(0).applied_index == last_index_; });
+  wait_for_reports(0, 10);
+  hosts_[0].machine.false_output_index = 0;
+  start_engine(0);
+  hosts_[1].max_sent_index = UINT64_MAX;
+  EXPECT_NO_THROW(commit_up_to(150));
+}
+
+TEST_F(BuildCheckTest, ADivergedEngineStoresNoMarkAfterItsPeerHasStopped) {
+  diverge_from_only_peer();
+  hosts_[1].engine.reset();
+  run_until([&] { return hosts_[0].report.peer_count == 0; });
+  hosts_[0].machine.false_output_index = 0;
+  start_engine(0);
+  start_engine(1);
+  EXPECT_NO_THROW(commit_up_to(150));
 }
 
 }  // namespace
