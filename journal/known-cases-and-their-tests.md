@@ -71,4 +71,4 @@ A search for names that nothing uses found three accessors, which are deleted. `
 - The network's backfill moved [0.9 GB/s](one-fetcher.md#speed), not 1 GB/s. It was not measured again.
 - `test_wiped_replica_receives_its_table_and_segments_once` failed once in 11 runs at a load average of 65, and its assertion was not recorded. It sampled the link's
   counter after the table's event, when the catch-up has begun. A delay of 0.7 s raised the ratio from 1.10 to 1.16, against a limit of 1.25, so that cause
-  is possible but not shown. The test now takes the last sample before the event, which gives 1.11.
+  is possible but not shown. The test now takes the last sample before the event, which gives 1.11. [The cause](bugs/bug-test-counts-catch-up-as-backfill.md) was another.

@@ -12,7 +12,7 @@ FIRM_COUNT = 300
 @pytest.mark.parametrize("transport", ["network"])
 def test_wiped_replica_receives_its_table_and_segments_once(cluster: Cluster,
                                                             network: Network) -> None:
-    rejoining.start_cluster(cluster, network, FIRM_COUNT, retention_bytes=8 << 20,
+    rejoining.start_cluster(cluster, network, FIRM_COUNT, retention_bytes=12 << 20,
                             segment_bytes=2 << 20, checkpoint_interval_bytes=2 << 20,
                             write_ahead_buffer_bytes=16 << 20)
     rejoining.fill_session_table(cluster, FIRM_COUNT)

@@ -28,7 +28,7 @@ class Transfer:
 @dataclass(frozen=True)
 class Rejoin:
     table: Transfer
-    # From the end of the first range to that of the last.
+    # From the end of the first range after the catch-up to that of the last.
     backfill: Transfer
 
 
@@ -95,12 +95,21 @@ def rejoin_replica(cluster: Cluster, network: Network | None) -> Rejoin:
         wait_until(is_logged, f"'{event}' is logged")
         return byte_counts[-1]
 
+    def list_ranges() -> list[tuple[str, str]]:
+        """The end time and the first index of each fetched range."""
+        return re.findall(r"^(\S+) .* fetched the older indexes (\d+)",
+                          cluster.nodes[WIPED_NODE].read_stderr(), re.MULTILINE)
+
     initial_byte_count = count_link_bytes()
     start_nodes(cluster, network, WIPED_NODE)
     table_link_byte_count = count_link_bytes_before("fetched a session table") - initial_byte_count
-    # The catch-up and the first range share the link.
-    wait_until(lambda: "fetched the older" in cluster.nodes[WIPED_NODE].read_stderr(),
-               "the first range is fetched")
+    # The catch-up fetches from both peers, and shares the link with the first ranges.
+    committed_index = cluster.get_replica_status(0)["committed_index"]
+    wait_until(lambda: cluster.get_status()["replicas"][WIPED_ID].get("committed_index", 0)
+               >= committed_index, "the catch-up has ended")
+    shared_count = len(list_ranges())
+    wait_until(lambda: len(list_ranges()) > shared_count, "the next range is fetched")
+    shared_count = len(list_ranges())
     initial_byte_count = count_link_bytes()
     wait_until(lambda: not cluster.get_replica_status(WIPED_ID)["backfilling"],
                "the backfill has ended")
@@ -110,7 +119,7 @@ def rejoin_replica(cluster: Cluster, network: Network | None) -> Rejoin:
     table_size, seconds = re.findall(r"session table of (\d+) bytes in (\S+) s", events)[-1]
     sizes = {int(path.stem.split("-")[1]): path.stat().st_size
              for path in list_segments(cluster, WIPED_NODE)}
-    ranges = re.findall(r"^(\S+) .* fetched the older indexes (\d+)", events, re.MULTILINE)
+    ranges = list_ranges()[shared_count - 1:]
     start_time, end_time = (datetime.fromisoformat(ranges[index][0]) for index in (0, -1))
     return Rejoin(Transfer(int(table_size), float(seconds), table_link_byte_count),
                   Transfer(sum(sizes[int(first_index)] for _, first_index in ranges[1:]),
