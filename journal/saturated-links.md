@@ -49,7 +49,7 @@ These are view changes in eight seeds of `SaturationKeepsTheView`, by the nanose
 | A backlog is overload instead (chosen) | 0 | 0 | 0 | 0 | 0 | 0 |
 
 With that rule, no scenario needs proposals or positions to wait for a backlog, so both were deleted again. No scenario needs the peak of the round trip either; only the cluster showed its case.
-Nor does one need the scans' allowance for a link's queue, which stays because every run on the cluster had it.
+The scans' allowance for a link's queue got [its scenario](restored-tests.md) later.
 
 I expected the deviation to reveal a queue. It does not where only the leader's link has one, and it would have loosened the threshold on every noisy host.
 

@@ -58,7 +58,7 @@ A timeout counts only while a peer answers promptly, which removed the 80 ms. Tw
   Keeping the last 32 samples instead failed: they ended during the retraction, when no member could be named, and clients with full windows send no more.
 - Every wait was four times as long in overload. Now it is only while a third of the lane's sessions wait, so a liar that targets a few firms gains nothing from overload.
 
-No scenario fails without the last change, or without counting slow blocks, so neither has a mutation. The seed that showed the slow leader has since shifted.
+The last change and the counting of slow blocks got [their mutations](restored-tests.md) later.
 
 ## What was not deleted
 

@@ -6,11 +6,12 @@ import time
 import pytest
 
 from harness.adversary import BEHAVIORS
-from harness.cluster import REPLICA_IDS, Cluster
+from harness.cluster import DEFAULT_STREAM_RATE, REPLICA_IDS, Cluster
 from harness.hosts import (SPARE_TIMEOUT_SECONDS, Hosts, check_load, kill_spare, list_changes,
                            wait_for_promotion, wait_for_retirement, wait_for_spare)
 from harness.network import Network
 from harness.waiting import wait_until
+from test_market_hosts import check_loss_of_host
 
 on_network = pytest.mark.parametrize("transport", ["network"])
 
@@ -106,3 +107,8 @@ def test_crash_at_each_step(cluster: Cluster, step: str, victim: str) -> None:
     cluster.wait_until_healthy()
     hosts.destroy_host(2)
     check_load(cluster, load, (0, 1), allows_refusals=victim in ("replica-0", "memnode-2", "all"))
+
+
+@on_network
+def test_spare_replaces_a_host_of_a_market_under_load(cluster: Cluster, network: Network) -> None:
+    check_loss_of_host(cluster, network, DEFAULT_STREAM_RATE)

@@ -48,8 +48,9 @@ def test_client_per_firm(cluster: Cluster, tmp_path: Path) -> None:
     cluster.start()
     report = read_report(start_bench(cluster, "--trace", trace, "--client-per-firm"), 0)
     assert [firm["committed"] for firm in report["firms"]] == [50] * 6
-    # On the network, a stall of the host can fill a new client's congestion window.
-    if cluster.transport == "shm":
+    # On the network, only a stall of the host can fill a client's congestion window: its initial
+    # 2 KiB hold a firm's orders of 60 ms, and no latency below 20 ms reduces it.
+    if cluster.transport == "shm" or report["latency_us"]["max"] < 20_000:
         assert report["back_pressure_us"]["max"] == 0
         assert report["generator_lag_us"] == report["submit_delay_us"]
 

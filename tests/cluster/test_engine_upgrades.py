@@ -120,12 +120,21 @@ class Exchange:
         wait_until(has_all, f"the reader has {count} messages")
         return texts
 
+    def tail_texts(self) -> list[str]:
+        lines = self.cluster.run_command("tail", "--output", "--firm", 0, "--json").stdout
+        return [bytes.fromhex(json.loads(line)["payload_hex"]).decode()
+                for line in lines.splitlines()]
+
     def open_reader(self, *arguments: object, **options: object) -> Any:
         reader = self.package.OutputReader(self.cluster.directory)
         reader.open_stream(0, *arguments, **options)
         return reader
 
     def check_output(self, *texts: str) -> None:
+        if self.package is None:
+            wait_until(lambda: len(self.tail_texts()) >= len(texts), "the output is complete")
+            assert self.tail_texts() == list(texts)
+            return
         with self.open_reader() as reader:
             assert self.read_texts(reader, len(texts)) == list(texts)
 
@@ -157,15 +166,18 @@ class Exchange:
 
 
 @pytest.fixture
-def exchange(cluster: Cluster, monkeypatch: pytest.MonkeyPatch,
+def exchange(cluster: Cluster, monkeypatch: pytest.MonkeyPatch, request: pytest.FixtureRequest,
              tmp_path: Path) -> Iterator[Exchange]:
-    exchange = Exchange(cluster, load_package(cluster, monkeypatch), tmp_path)
+    # Smoke tests also run under the sanitizers, and Python cannot load a sanitized library.
+    is_smoke = request.node.get_closest_marker("smoke")
+    exchange = Exchange(cluster, None if is_smoke else load_package(cluster, monkeypatch), tmp_path)
     yield exchange
     exchange.stop_engines("kill", list(exchange.engines))
     for path in tmp_path.glob("build-*"):
         path.unlink()
 
 
+@pytest.mark.smoke
 @pytest.mark.parametrize("how, change, is_same_file", [
     ("stop", "--change", False), ("stop", "--ignore", False), ("kill", "--change", False),
     ("kill", "--change", True)])

@@ -53,6 +53,25 @@ def test_paused_gateway_submits_no_order_of_a_user_that_was_removed_meanwhile(
     assert count_entries(cluster, "order") == 1
 
 
+@pytest.mark.parametrize("firm", [0, 1])
+def test_user_that_was_moved_during_a_pause_of_the_gateway_has_one_connection(
+        cluster: Cluster, gateway: Gateway, firm: int) -> None:
+    earlier = log_in(gateway, add_user(cluster, "ACME", 0))
+    enter_order(earlier, 1)
+    gateway.process.pause()
+    later = gateway.connect(add_user(cluster, "ACME", firm, "--session", 3, "--timeout", 60,
+                                     "--ignore-unreachable-gateways"))
+    gateway.process.resume()
+    later.read_acceptance()
+    enter_order(later, 1)
+    # The login races with the gateway's next query for changes.
+    assert earlier.read_disconnection()[1] in ("replaced by a new login",
+                                               "an operator has disconnected the user")
+    wait_until(lambda: count_entries(cluster, "order") == 2, "the replica has both orders")
+    assert [entry["type"] for entry in cluster.read_log(0) if entry.get("firm") in (0, 1)] == [
+        "session_open", "order", "session_close", "session_open", "order"]
+
+
 @pytest.mark.xfail(strict=True, raises=MissingPacketError,
                    reason="a gateway without the current gateway key gets no disconnection")
 def test_gateway_without_the_current_key_ends_a_removed_users_connection(cluster: Cluster) -> None:

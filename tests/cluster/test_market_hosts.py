@@ -72,15 +72,13 @@ def destroy_host(cluster: Cluster, network: Network, host: int) -> None:
     supervisor.kill()
 
 
-def test_a_lost_host_affects_only_its_partitions_until_a_spare_replaces_it(
-        cluster: Cluster, network: Network) -> None:
+def check_loss_of_host(cluster: Cluster, network: Network, stream_rate: float) -> None:
     def list_partitions(key: str, value: object) -> list[int]:
         return [item["partition"] for item in cluster.get_status()["partitions"]
                 if item[key] == value]
 
     market = start_market(cluster, network, "--spare-hosts", format_hosts(EXTRA_HOST))
-    # Nine replicas may share two cores.
-    cluster.stream_rate = 200
+    cluster.stream_rate = stream_rate
     submitters = [cluster.start_submitter(0, "--partition", partition,
                                           directory=cluster.directory / "bundles" / "firm-0")
                   for partition in PARTITIONS]
@@ -117,6 +115,12 @@ def test_a_lost_host_affects_only_its_partitions_until_a_spare_replaces_it(
                                      directory=cluster.directory / "bundles" / name)
         assert result.returncode == 0, result
         assert [item["partition"] for item in json.loads(result.stdout)["partitions"]] == partitions
+
+
+def test_a_lost_host_affects_only_its_partitions_until_a_spare_replaces_it(
+        cluster: Cluster, network: Network) -> None:
+    # Nine replicas may share two cores. spare_campaign.py has the default rate.
+    check_loss_of_host(cluster, network, stream_rate=200)
 
 
 def test_an_operator_replaces_a_host_and_adds_a_partition(cluster: Cluster,

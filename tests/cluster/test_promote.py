@@ -299,7 +299,10 @@ def test_a_copy_that_missed_a_key_move_starts_halted(cluster: Cluster, tmp_path:
         copy_partition(0)
         market.stop_partitions(0)
         copy_client_files(cluster.directory, site, 2)
+        # The halt needs no operator's key.
+        key_path = (site / "keys" / "operator-0.key").rename(tmp_path / "operator-0.key")
         report = promote_site(cluster, site, copy / "{partition}")
+        key_path.rename(site / "keys" / "operator-0.key")
     else:
         result = cluster.run_command("init", "--from-cluster", cluster.directory, "--partition", 1,
                                      "--from-archive", copy / "1", "--colocate-memnodes",

@@ -49,9 +49,11 @@ def test_wiped_and_outdated_replicas_start_with_the_excerpt(cluster: Cluster,
     cluster.stop_nodes("replica-2")
     cluster.commit_orders(2000, payload_size=2000)
     cluster.kill_nodes("replica-0")
-    cluster.remove_shared_memory("replica-0")
-    shutil.rmtree(cluster.get_data_directory("replica-0"))
     cluster.stop_nodes(*sorted(cluster.nodes, reverse=True))
+    shutil.rmtree(cluster.get_data_directory("replica-0"))
+    result = cluster.run_command("recover", "--export", tmp_path / "early")
+    assert result.returncode == 1 and "may hold orders that the disk lacks" in result.stderr, result
+    cluster.remove_shared_memory("replica-0")
     old_segments = {path: path.read_bytes() for path in list_segments(cluster, "replica-2")}
     import_recovered_excerpts(cluster, tmp_path / "recovery")
     assert old_segments and all(path.read_bytes() == old_segments[path] for path in old_segments)

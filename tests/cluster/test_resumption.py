@@ -37,8 +37,7 @@ def commit_tokens(client: "slotlog.Client", session: "slotlog.Session", tokens: 
     outcomes: list[slotlog.Outcome] = []
     for token in tokens:
         # A stall of the host shrinks the congestion window.
-        while not client.submit(session, format_enter_order(token)):
-            outcomes += client.wait(0.01)
+        outcomes += poll_until(client, lambda: client.submit(session, format_enter_order(token)))
     outcomes += poll_until(client, lambda: is_resolved(client, session))
     assert [outcome.is_committed for outcome in outcomes] == [True] * len(tokens)
     return [outcome.log_index for outcome in outcomes]

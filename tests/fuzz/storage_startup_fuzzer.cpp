@@ -7,8 +7,10 @@
 #include <cstdlib>
 
 #include "base/errors.h"
+#include "base/whole_file.h"
 #include "storage/buffer/buffer_format.h"
 #include "storage/format/genesis.h"
+#include "storage/format/manifest.h"
 #include "storage/replica_storage.h"
 #include "unit/storage/test_log.h"
 
@@ -45,6 +47,7 @@ class Harness {
     fs::remove_all(options_.data_directory);
     fs::copy(directory_ / "original", options_.data_directory, fs::copy_options::recursive);
     for (int count = 0; count < 8 && data.remaining_bytes() > 0; ++count) alter_file(data);
+    const bool may_refuse = are_both_manifest_copies_altered();
     try {
       ReplicaStorage storage(options_);
       check_storage(storage);
@@ -52,7 +55,7 @@ class Harness {
       // The buffer's format version or generation was altered.
     } catch (const std::runtime_error& error) {
       // The manifest is the only file whose damage may prevent a start.
-      if (!std::string_view(error.what()).starts_with("both copies in")) throw;
+      if (!may_refuse || !std::string_view(error.what()).starts_with("both copies in")) throw;
     }
   }
 
@@ -94,6 +97,24 @@ class Harness {
     const auto bytes = data.ConsumeBytes<std::uint8_t>(data.ConsumeIntegralInRange(0, 8));
     if (bytes.empty()) return file.set_size(offset);
     file.write_at(offset, std::as_bytes(std::span(bytes)));
+  }
+
+  // The first copy starts at offset 0, and the second one in the middle of the file. A cut that
+  // leaves the first one whole must not prevent a start.
+  [[nodiscard]] bool are_both_manifest_copies_altered() const {
+    const ByteVector original = read_whole_file(get_manifest_path(directory_ / "original")).value();
+    const ByteVector altered = read_whole_file(get_manifest_path(options_.data_directory)).value();
+    const std::size_t half_size = original.size() / 2;
+    ByteSpan input = original;
+    ByteSpan envelope;
+    require_condition(read_value(input, envelope));
+    const std::size_t copy_size = original.size() - input.size();
+    const auto is_altered = [&](std::size_t offset) {
+      return altered.size() < offset + copy_size ||
+             !std::ranges::equal(ByteSpan(original).subspan(offset, copy_size),
+                                 ByteSpan(altered).subspan(offset, copy_size));
+    };
+    return is_altered(0) && (altered.size() / 2 != half_size || is_altered(half_size));
   }
 
   void check_storage(ReplicaStorage& storage) {

@@ -47,11 +47,12 @@ def replace_output(command: list[str], output_path: Path) -> list[str]:
 
 
 def list_compile_commands(path: Path, build_directory: Path) -> dict[Path, str]:
-    """That of a source file, or those of the files beside a header that include it."""
+    """That of a source file, or those of the files of a header's library that include it."""
     commands = {}
+    library_directory = SOURCE_DIRECTORY / path.relative_to(SOURCE_DIRECTORY).parts[0]
     for entry in json.loads((build_directory / "compile_commands.json").read_text()):
         source = Path(entry["file"])
-        if path.suffix == ".h" and source.parent == path.parent:
+        if path.suffix == ".h" and source.is_relative_to(library_directory):
             arguments = shlex.split(entry["command"])
             dependencies = subprocess.check_output(
                 ["ninja", "-t", "deps", arguments[arguments.index("-o") + 1]],
@@ -74,8 +75,8 @@ def compile_copies(sources: dict[Path, str], build_directory: Path,
         copy_paths[path].write_text(text)
         commands |= list_compile_commands(path, build_directory)
     object_paths = []
-    for path, command in commands.items():
-        object_path = output_directory / path.with_suffix(".o").name
+    for number, (path, command) in enumerate(commands.items()):
+        object_path = output_directory / f"{number}.o"
         arguments = shlex.split(command.replace(str(path), str(copy_paths.get(path, path))))
         subprocess.run([*replace_output(arguments, object_path), "-iquote", output_directory, "-w",
                         "-fno-lto"], check=True)
@@ -104,7 +105,9 @@ def find_failure(program: Path, mutation: Mutation, seed_count: int) -> str | No
     else:
         arguments = ["--seeds", f"1..{seed_count}", "--max-failures", str(seed_count)]
         pattern = rf"seed \d+: ({mutation.violation})"
-    with subprocess.Popen([program, *arguments], stdout=subprocess.PIPE, text=True) as process:
+    # The simulator names the seed of a failed assertion on stderr.
+    with subprocess.Popen([program, *arguments], stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+                          text=True) as process:
         assert process.stdout is not None
         failure = next((line for line in process.stdout if re.match(pattern, line)), None)
         process.kill()

@@ -90,10 +90,20 @@ class CommitBounds : public Scenario {
       deliver_later(falsified, 1us);
       return false;
     };
-    get_network().set_filter(is_delivered);
+    get_network().set_filter([=, this](const Envelope& sent) {
+      // The follower has synced its vote, and no later sync stores the commit.
+      if (GetParam() == consensus::PairPath::kUnsigned && sent.source == make_address(kFollower) &&
+          sent.destination.role == Role::kMemnode &&
+          sent.bytes[0] == kMessageType<MemnodeRequest, MatchVote> &&
+          get_status(kFollower).voted_batch_number > previous_tip.position.batch_number) {
+        get_replica(kFollower).set_sync_stalled(true);
+      }
+      return is_delivered(sent);
+    });
     cluster_->set_remaining_orders(1);
     wait_until("the commit", [&] { return get_status(kFollower).committed != previous_tip; });
     get_replica(kFollower).cut_power();
+    get_replica(kFollower).set_sync_stalled(false);
     const View previous_view = get_status(kLeader).view;
     get_network().set_filter([=](const Envelope& sent) {
       if (!starts_view && is_between(sent, kLeader, kFollower)) return false;
@@ -107,11 +117,7 @@ class CommitBounds : public Scenario {
     get_replica(kFollower).start_process();
     // On the signed path, the commit survives this power loss.
     if (GetParam() == consensus::PairPath::kSigned) return;
-    // It also survives if a sync happens to include it.
-    if (get_status(kFollower).committed == previous_tip) return;
-    ASSERT_LT(++setup_count_, 5) << "the commit survived every power loss";
-    ++parameters_.seed;
-    erase_commit_of_follower(starts_view);
+    ASSERT_EQ(get_status(kFollower).committed, previous_tip);
   }
 
   // Whether kOtherFollower counts as current within 300 ms although it lacks a commit of the
@@ -124,8 +130,6 @@ class CommitBounds : public Scenario {
     };
     return cluster_->run_until(is_outdated_and_current, 300ms);
   }
-
-  int setup_count_ = 0;
 };
 
 SLOTLOG_INSTANTIATE_SCENARIOS(CommitBounds);

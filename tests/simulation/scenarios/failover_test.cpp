@@ -5,7 +5,7 @@
 namespace slotlog::simulation {
 namespace {
 
-// The unit of the limits. The failure timeout is below it unless pauses are frequent.
+// The unit of the pauses. The failure timeout is below it unless pauses are frequent.
 constexpr Duration kBaseTimeout = 10ms;
 constexpr Duration kRetryTimeout = consensus::Settings{}.min_retry_timeout;
 
@@ -23,8 +23,9 @@ class Failover : public Scenario {
   void start_load() {
     cluster_->run_for(2s);
     cluster_->set_remaining_orders(UINT64_MAX);
-    wait_until("the timeout is at its floor",
-               [&] { return get_status(kFollower).timeout < kBaseTimeout * 13 / 10; });
+    wait_until("the timeout is at its floor", [&] {
+      return get_status(kFollower).timeout <= consensus::Settings{}.max_pause_floor;
+    });
     cluster_->run_for(10ms);
   }
 

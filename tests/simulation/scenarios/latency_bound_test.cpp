@@ -8,8 +8,10 @@ namespace slotlog::simulation {
 namespace {
 
 constexpr std::array<std::byte, kSessionNonceSize> kPayload{};
-// The unit of the limits. The failure timeout is below it unless pauses are frequent.
+// The failure timeout is below this unless pauses are frequent.
 constexpr Duration kBaseTimeout = 10ms;
+// A single pause raises the failure timeout up to this.
+constexpr Duration kMaxFloor = consensus::Settings{}.max_pause_floor;
 // A commit takes about 130 us on the simulated links, and 330 us with a signed pair.
 constexpr Duration kFastLatency = 450us;
 
@@ -135,6 +137,17 @@ class LatencyBound : public Scenario {
     });
   }
 
+  // With the default settings, a delay score's limit exceeds the failure timeout by up to 5 ms.
+  // With the lowest floor, it is that timeout. `scenario` gets a function that returns the unit of
+  // its bounds.
+  void run_with_both_floors(const std::function<void(const std::function<Duration()>&)>& scenario) {
+    scenario([] { return kBaseTimeout; });
+    SCOPED_TRACE("max_pause_floor is min_timeout");
+    parameters_.settings.max_pause_floor = parameters_.settings.min_timeout;
+    scenario([this] { return get_failure_timeout(); });
+  }
+  Duration get_failure_timeout() { return get_status(kFollower).timeout; }
+
   void set_link_delay(Duration delay) { get_network().set_conditions({delay, delay + 20us}); }
 };
 
@@ -242,16 +255,19 @@ TEST_P(LatencyBound, LiarThatSignsNoFullViewKeepsNoFirmSlow) {
 
 // The client's resend timeout follows the delay, so only the replicas' notice makes it sign.
 TEST_P(LatencyBound, PromptOrdersDoNotHideAQuietFirmsDelays) {
-  parameters_.settings.lane_count = 1;
-  parameters_.order_interval = 50ms;
-  parameters_.max_outstanding_orders = 1;
-  parameters_.resend_timeout = 1s;
-  for (const char* behavior : {"delay-most-orders-of-firm", "delay-few-orders-of-firm"}) {
-    start_liar(kLeader, behavior);
-    const Measurement result = measure_load(10s);
-    EXPECT_AT_MOST(result.median, 1ms) << behavior;
-    EXPECT_AT_MOST(result.maximum, 4 * kBaseTimeout) << behavior;
-  }
+  run_with_both_floors([&](const auto& get_limit_unit) {
+    parameters_.settings.lane_count = 1;
+    parameters_.order_interval = 50ms;
+    parameters_.max_outstanding_orders = 1;
+    parameters_.resend_timeout = 1s;
+    for (const char* behavior : {"delay-most-orders-of-firm", "delay-few-orders-of-firm"}) {
+      start_liar(kLeader, behavior);
+      const Duration timeout = get_limit_unit();
+      const Measurement result = measure_load(10s);
+      EXPECT_AT_MOST(result.median, 1ms) << behavior;
+      EXPECT_AT_MOST(result.maximum, 4 * timeout) << behavior;
+    }
+  });
 }
 
 // No order is overdue at a scan, so only the samples show these delays.
@@ -274,26 +290,29 @@ TEST_P(LatencyBound, ShortDelaysOfMostOrdersMakeAFirmSign) {
 
 // Most samples are prompt and the delay is below `resend_timeout`, so only the scans detect it.
 TEST_P(LatencyBound, LongDelaysOfFewOrdersMakeAFirmSign) {
-  parameters_.settings.lane_count = 1;
-  parameters_.max_outstanding_orders = 1;
-  parameters_.resend_timeout = 1s;
-  start_cluster();
-  start_load();
-  const std::uint64_t initial_signature_count = cluster_->clients[0].get_signature_count();
-  get_network().set_filter([&](const Envelope& envelope) {
-    if (envelope.source != cluster_->clients[0].get_address() ||
-        envelope.destination != make_address(kLeader)) {
-      return true;
-    }
-    const ClientRequest request = decode_message<ClientRequest>(envelope.bytes).value();
-    const auto* batch = std::get_if<OrderBatch>(&request);
-    const bool is_delayed =
-        batch != nullptr && decode_value<Order>(batch->orders).value().sequence % 64 == 0;
-    if (is_delayed) deliver_later(envelope, 200ms);
-    return !is_delayed;
+  run_with_both_floors([&](const auto& get_limit_unit) {
+    parameters_.settings.lane_count = 1;
+    parameters_.max_outstanding_orders = 1;
+    parameters_.resend_timeout = 1s;
+    start_cluster();
+    start_load();
+    const std::uint64_t initial_signature_count = cluster_->clients[0].get_signature_count();
+    get_network().set_filter([&](const Envelope& envelope) {
+      if (envelope.source != cluster_->clients[0].get_address() ||
+          envelope.destination != make_address(kLeader)) {
+        return true;
+      }
+      const ClientRequest request = decode_message<ClientRequest>(envelope.bytes).value();
+      const auto* batch = std::get_if<OrderBatch>(&request);
+      const bool is_delayed =
+          batch != nullptr && decode_value<Order>(batch->orders).value().sequence % 64 == 0;
+      if (is_delayed) deliver_later(envelope, 200ms);
+      return !is_delayed;
+    });
+    const Duration timeout = get_limit_unit();
+    EXPECT_AT_MOST(measure_load(1s).maximum, 4 * timeout);
+    EXPECT_GT(cluster_->clients[0].get_signature_count(), initial_signature_count);
   });
-  EXPECT_AT_MOST(measure_load(1s).maximum, 4 * kBaseTimeout);
-  EXPECT_GT(cluster_->clients[0].get_signature_count(), initial_signature_count);
 }
 
 // It sends 50,000 orders per second, and fills its window within a resend timeout.
@@ -322,7 +341,7 @@ TEST_P(LatencyBound, TargetedBusyFirmSignsWithinAFewTimeouts) {
   };
   run_other_firms(100ms);
   get_replica(kLeader).start_misbehaving();
-  run_other_firms(10 * kBaseTimeout);
+  run_other_firms(10 * get_failure_timeout());
   static_cast<void>(cluster_->clients[0].take_latencies());
   run_other_firms(100ms);
   EXPECT_AT_MOST(cluster_->clients[0].take_latencies().back(), 3ms);
@@ -580,7 +599,25 @@ TEST_P(LatencyBound, LeaderThatDelaysTheCutsOfTheOnlyFirmIsReplaced) {
   start_cluster();
   start_load();
   delay_cuts(700us);
-  EXPECT_TRUE(cluster_->run_until([&] { return !cluster_->is_in_full_view(); }, 3 * kBaseTimeout));
+  // The score's limit is 256 round trips here, which the failure timeout does not change.
+  EXPECT_TRUE(cluster_->run_until([&] { return !cluster_->is_in_full_view(); }, 25ms));
+}
+
+// No order has been voted for when its sample is due, which one firm could also cause.
+TEST_P(LatencyBound, DelayedBlocksOfTheOnlyFirmEndTheFullView) {
+  parameters_.settings.direct_order_count = UINT32_MAX;
+  parameters_.correct_client_count = 1;
+  parameters_.order_interval = 200us;
+  start_cluster();
+  start_load();
+  get_network().set_filter([this](const Envelope& envelope) {
+    if (envelope.source != make_address(kLeader) || !envelope.destination.is_replica()) return true;
+    const bool is_cut = envelope.bytes[0] == kMessageType<PeerMessage, Propose>;
+    if (!is_cut && envelope.bytes[0] != kMessageType<PeerMessage, ProposeBlock>) return true;
+    deliver_later(envelope, is_cut ? 2ms : 1ms);
+    return false;
+  });
+  EXPECT_TRUE(cluster_->run_until([&] { return !cluster_->is_in_full_view(); }, 25ms));
 }
 
 // The omitted follower starts to verify each resend only after its peers have done so.
@@ -661,7 +698,8 @@ TEST_P(LatencyBound, MemberThatDelaysManyFirmsIsReplacedWithinTheTimeout) {
   for (const CorrectClient& client : cluster_->clients) {
     get_network().set_extra_delay(client.get_address(), make_address(kOtherFollower), 2ms);
   }
-  EXPECT_TRUE(cluster_->run_until([&] { return !cluster_->is_in_full_view(); }, 2 * kBaseTimeout));
+  EXPECT_TRUE(cluster_->run_until([&] { return !cluster_->is_in_full_view(); },
+                                  2ms + 2 * get_failure_timeout()));
 }
 
 // As when a member that has paused works off its backlog.
@@ -876,7 +914,7 @@ TEST_P(LatencyBound, SlowLeaderOfTheOnlyFirmIsReplacedOnAHostThatWithholdsCycles
     cluster_->run_for(1s);
     get_replica(kLeader).start_misbehaving();
     cluster_->run_for(2s);
-    EXPECT_AT_MOST(measure_load(1s).median, kBaseTimeout) << ", seed " << parameters_.seed;
+    EXPECT_AT_MOST(measure_load(1s).median, kMaxFloor) << ", seed " << parameters_.seed;
   }
 }
 
@@ -885,14 +923,14 @@ TEST_P(LatencyBound, TimeoutFallsAgainWhenThePausesEnd) {
   start_load();
   pause_replica(kFollower, 300ms);
   cluster_->run_for(5ms);
-  EXPECT_AT_MOST(get_status(kFollower).timeout, kBaseTimeout * 13 / 10);
+  EXPECT_AT_MOST(get_status(kFollower).timeout, kMaxFloor * 13 / 10);
   for (int count = 0; count < 20; ++count) {
     pause_replica(kFollower, 5ms);
     cluster_->run_for(10ms);
   }
   EXPECT_GT(get_status(kFollower).timeout, 6 * kBaseTimeout);
   cluster_->run_for(1500ms);
-  EXPECT_AT_MOST(get_status(kFollower).timeout, kBaseTimeout * 13 / 10);
+  EXPECT_AT_MOST(get_status(kFollower).timeout, kMaxFloor * 13 / 10);
 }
 
 TEST_P(LatencyBound, FirmsChangeNoViewWhileTheMemoryNodesAreDown) {
@@ -900,10 +938,12 @@ TEST_P(LatencyBound, FirmsChangeNoViewWhileTheMemoryNodesAreDown) {
   start_load();
   for (MemnodeProcess& node : cluster_->memnodes) node.kill_process();
   cluster_->run_for(7s);
+  const std::uint64_t suspicion_count = get_status(kLeader).peers[kOtherFollower].suspicions;
   drop_unsigned_orders(0, [] { return kOtherFollower; });
   const Measurement result = measure_load(300ms);
   EXPECT_FALSE(result.has_refused);
   EXPECT_EQ(result.view_change_count, 0U);
+  EXPECT_EQ(get_status(kLeader).peers[kOtherFollower].suspicions, suspicion_count);
 }
 
 // Only the followers get the faulty firm's order. The leader would propose it if it kept its
@@ -970,7 +1010,7 @@ TEST_P(LatencyBound, PauseOfAPairsLeaderCostsOnlyItsLength) {
     cluster_->run_for(60ms);
     get_replica(kLeader).resume_process();
     EXPECT_AT_MOST(measure_load(2ms).maximum, 62ms);
-    EXPECT_AT_MOST(get_status(kFollower).timeout, 2 * kBaseTimeout);
+    EXPECT_AT_MOST(get_status(kFollower).timeout, 2 * kMaxFloor);
     EXPECT_AT_MOST(measure_load(50ms).maximum, 5ms);
   }
 }

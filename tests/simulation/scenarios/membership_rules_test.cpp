@@ -5,7 +5,7 @@
 namespace slotlog::simulation {
 namespace {
 
-// The unit of the limits. The failure timeout is below it unless pauses are frequent.
+// A configured failure timeout, above the default one.
 constexpr Duration kBaseTimeout = 10ms;
 constexpr ReplicaId kThird = kOtherFollower;
 
@@ -311,13 +311,14 @@ TEST_P(MembershipRules, MemberWithAFullBufferIsReplacedBeforeTheTimeout) {
   parameters_.buffer_bytes = 32 << 10;
   start_cluster();
   start_load();
+  const Duration timeout = get_status(kLeader).timeout;
   get_replica(kThird).set_disk_stalled(true);
   Duration gap{};
   for (Duration time{}; is_member(get_status(kLeader).view, kThird); time += 1ms) {
     const std::size_t entry_count = count_entries();
     cluster_->run_for(1ms);
     gap = count_entries() == entry_count ? gap + 1ms : Duration{};
-    ASSERT_TRUE(gap < kBaseTimeout / 2 && time < 1s);
+    ASSERT_TRUE(gap < timeout / 2 && time < 1s);
   }
 }
 
@@ -368,12 +369,13 @@ TEST_P(MembershipRules, OnePeersOverloadDoesNotRaiseTheTimeout) {
   parameters_.buffer_bytes = 64 << 10;
   start_cluster();
   start_load();
+  const Duration timeout = get_status(kLeader).timeout;
   get_replica(kThird).set_disk_stalled(true);
   cluster_->run_for(60ms);
   get_network().set_filter([](const Envelope& envelope) {
     return envelope.source.role != Role::kClient || envelope.destination != make_address(kFollower);
   });
-  EXPECT_FALSE(keeps_view(2 * kBaseTimeout));
+  EXPECT_FALSE(keeps_view(2 * timeout));
 }
 
 // In an overload, each commit would clear the delay score.
@@ -381,12 +383,13 @@ TEST_P(MembershipRules, OnePeersOverloadDoesNotHideItsDelay) {
   parameters_.buffer_bytes = 64 << 10;
   start_cluster();
   start_load();
+  const Duration timeout = get_status(kLeader).timeout;
   get_replica(kThird).set_disk_stalled(true);
   ASSERT_TRUE(keeps_view(60ms));
   for (const CorrectClient& client : cluster_->clients) {
     get_network().set_extra_delay(client.get_address(), make_address(kThird), 2ms);
   }
-  EXPECT_FALSE(keeps_view(2 * kBaseTimeout));
+  EXPECT_FALSE(keeps_view(2ms + 2 * timeout));
 }
 
 TEST_P(MembershipRules, ReplicaWithAHalfFullBufferIsNotReadmitted) {
@@ -434,13 +437,14 @@ TEST_P(MembershipRules, MemberWithAWrongClockIsReplacedOnAnIdleLog) {
 TEST_P(MembershipRules, PairThatCommitsNothingIsNotLive) {
   start_cluster();
   start_load();
+  const Duration timeout = get_status(kLeader).timeout;
   exclude_third_replica();
   for (const ReplicaId id : {kLeader, kFollower}) {
     for (const MemnodeId node : kMemnodeIds) {
       get_network().block_link(make_address(id), make_address(node));
     }
   }
-  EXPECT_TRUE(cluster_->run_until([&] { return !get_status(kLeader).is_live; }, 2 * kBaseTimeout));
+  EXPECT_TRUE(cluster_->run_until([&] { return !get_status(kLeader).is_live; }, 2 * timeout));
 }
 
 TEST_P(MembershipRules, NewPairOnAnIdleLogRegainsTheFullTimeout) {
@@ -454,13 +458,14 @@ TEST_P(MembershipRules, NewPairOnAnIdleLogRegainsTheFullTimeout) {
 
 TEST_P(MembershipRules, ReadmissionsOnAnIdleLogDoNotRaiseTheTimeout) {
   start_cluster();
+  const Duration timeout = get_status(kLeader).timeout;
   for (int count = 0; count < 14; ++count) {
     get_replica(kThird).kill_process();
     cluster_->run_for(500ms);
     get_replica(kThird).start_process();
     wait_for_full_view();
     cluster_->run_for(1ms);
-    ASSERT_LT(get_status(kLeader).timeout, 2 * kBaseTimeout) << count;
+    ASSERT_LT(get_status(kLeader).timeout, 2 * timeout) << count;
   }
 }
 

@@ -117,6 +117,17 @@ TEST_P(Overload, SaturatedReplicasReplaceACensor) {
   EXPECT_TRUE(commits_first_firm_within(600ms));
 }
 
+// One firm's wait is no backlog, so its signed order has the same timeout as without an overload.
+TEST_P(Overload, SaturationDoesNotExtendTheWaitOfOneCensoredFirm) {
+#ifdef SLOTLOG_SANITIZED
+  GTEST_SKIP() << "simulating saturated lanes for this long takes minutes under the sanitizers";
+#endif
+  start_saturated_cluster(kLeader, "censor-firm");
+  const Duration timeout = get_status(kFollower).timeout;
+  get_replica(kLeader).start_misbehaving();
+  EXPECT_TRUE(commits_first_firm_within(parameters_.resend_timeout + 4 * timeout));
+}
+
 // A liar can raise the resend timeout to this value with growing delays.
 TEST_P(Overload, SaturatedReplicasTellADelayedFirmToSign) {
 #ifdef SLOTLOG_SANITIZED

@@ -68,6 +68,21 @@ TEST_P(SaturatedNetwork, UnequalSharesOfAClientsLinkKeepTheView) {
   EXPECT_FALSE(cluster_->run_until([&] { return !cluster_->is_in_full_view(); }, 2s));
 }
 
+// Its signed resends would only lengthen the queue.
+TEST_P(SaturatedNetwork, NoReplicaTellsAClientWithAQueuedLinkToSign) {
+  start_saturated_clients({200ms, 200ms, 300ms});
+  int notice_count = 0;
+  get_network().set_filter([&](const Envelope& envelope) {
+    if (envelope.destination.role != Role::kClient) return true;
+    const auto response = decode_message<ClientResponse>(envelope.bytes).value();
+    const auto* state = std::get_if<SessionState>(&response);
+    notice_count += state != nullptr && state->is_delayed;
+    return true;
+  });
+  cluster_->run_for(2s);
+  EXPECT_EQ(notice_count, 0);
+}
+
 // A queue defers the samples, but does not cancel them.
 TEST_P(SaturatedNetwork, MemberThatIgnoresSaturatedClientsIsReplaced) {
   start_saturated_clients({200ms, 200ms, 200ms});

@@ -110,6 +110,7 @@ TEST_F(CongestionWindowTest, LateCommitsDoNotRaiseTheLimitSoonAfterAQueue) {
 TEST_F(CongestionWindowTest, LimitEndsOnAPathThatHasBecomeSlower) {
   open_window();
   commit_orders(2, 100ms, /*has_unsent_output=*/true);
+  ASSERT_TRUE(is_limited());
   commit_orders(50, 100ms, /*has_unsent_output=*/false);
   EXPECT_FALSE(is_limited());
 }
