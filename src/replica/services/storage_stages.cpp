@@ -9,7 +9,9 @@ namespace {
 // A read stays in the cache until the checkpointer has applied it.
 constexpr std::size_t kBytesPerRead = 128 * 1024;
 constexpr std::size_t kBytesPerPass = 4 * kMebibyte;
-constexpr std::size_t kRequestsPerPass = 8;
+// A pass of a lagging checkpointer sends dozens of votes, and the next must read all their replies.
+// The checkpointer's own budget bounds the signatures that a peer can cause.
+constexpr std::size_t kRequestsPerPass = 256;
 // While readers wait for the disk, a sync starts at a commit, but at most every 0.25 ms. Each sync
 // pads the log to 4 KiB, so this bounds the padding to 16 MB/s.
 constexpr int kDemandedSyncSpeedup = 20;
