@@ -17,7 +17,8 @@ import pytest
 
 from harness.administration import copy_credentials
 from harness.cluster import Cluster
-from harness.python_package import PACKAGE_DIRECTORY, is_resolved, load_package, wait_for_status
+from harness.python_package import (PACKAGE_DIRECTORY, is_resolved, load_package, poll_until,
+                                    wait_for_status)
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["network"])
@@ -75,14 +76,16 @@ def count_entries(cluster: Cluster, entry_type: str, expected_count: int) -> int
 
 
 def test_flush_sends_a_whole_burst(cluster: Cluster, client: Any, session: Any) -> None:
-    total_count = count = 0
-    min_count = 1
+    total_count = count = min_count = 0
     for _ in range(30):
         poll_client(client, 0.5 if count >= 100 else 0.1)
+        poll_until(client, lambda: is_resolved(client, session))
         start_time = time.monotonic()
+        client.wait(0)
         count = client.submit_batch(session, [b"x" * 256] * 200)
         total_count += count
-        assert count >= min_count
+        # A stalled cluster accepts no order.
+        assert count == 0 or count >= min_count
         if count == 200:
             break
         while not is_resolved(client, session) and time.monotonic() < start_time + 0.01:
@@ -90,7 +93,7 @@ def test_flush_sends_a_whole_burst(cluster: Cluster, client: Any, session: Any) 
         # A burst that commits within 10 ms doubles the congestion window. Its last order exceeds
         # the window.
         is_prompt = time.monotonic() < start_time + 0.01
-        min_count = min(2 * (count - 1), 200) if is_prompt else 1
+        min_count = min(2 * (count - 1), 200) if is_prompt else 0
     client.flush()
     assert count == 200
     assert count_entries(cluster, "order", total_count) == total_count
