@@ -6,6 +6,10 @@
 
 **Cause.** It compared only day numbers, which a recovery reuses.
 
-**Fix.** While the map's partition is unavailable, the map counts only for the latest day of the others.
+**First fix.** While the map's partition was unavailable, the map counted only for the latest day of the others. An independent test of the client, by a model, broke that twice.
+A client that was not polled until after the second close kept the void map (`idle_market_client_keeps_void_map`). And one ended session counted as an outage, so a valid map was
+fetched again and again, with back pressure for 60 to 89% of another firm's orders (`market_client_refetches_map`).
 
-**Tests.** `test_map_of_a_void_day_is_fetched_again` in `tests/cluster/test_market_client.py`.
+**Fix.** For each partition, the map counts only for the day that this partition had begun when it arrived. No rule depends on an outage. A close costs up to one fetch per partition instead of one.
+
+**Tests.** `test_map_of_a_void_day_is_fetched_again` and `test_ended_session_keeps_the_map_while_the_days_differ` in `tests/cluster/test_market_client.py`.

@@ -34,7 +34,8 @@ class MarketClient::Implementation {
  public:
   Implementation(const ClientOptions& options, const std::vector<config::ClusterConfig>& market)
       : polling_loop_(*poller_, {.mode = market.front().settings.idle_mode}),
-        map_(client::make_routing_map(market.front().settings.hash_partition_count, {})) {
+        map_(client::make_routing_map(market.front().settings.hash_partition_count, {})),
+        map_days_(market.size()) {
     for (ClientOptions own_options = options; const config::ClusterConfig& config : market) {
       own_options.cluster_directory = config.directory;
       clients_.push_back(Client(std::make_unique<Client::Implementation>(own_options, poller_)));
@@ -77,7 +78,7 @@ class MarketClient::Implementation {
 
   SubmitStatus submit_order(SessionHandle session, std::string_view routing_key, ByteSpan payload,
                             std::uint64_t user_data) {
-    if (map_day_ == 0) [[unlikely]] {
+    if (map_count_ == 0) [[unlikely]] {
       for (std::size_t partition = clients_.size(); partition-- > 0;) {
         const SubmitStatus status = find_refusal(partition, session, payload.size());
         if (status == SubmitStatus::kBackPressure || partition == 0) return status;
@@ -115,7 +116,7 @@ class MarketClient::Implementation {
   [[nodiscard]] std::span<const MarketOutcome> get_outcomes() const { return outcomes_; }
 
   [[nodiscard]] std::optional<std::uint32_t> find_partition(std::string_view routing_key) const {
-    return map_day_ == 0 ? std::nullopt : std::optional(map_.find_partition(routing_key));
+    return map_count_ == 0 ? std::nullopt : std::optional(map_.find_partition(routing_key));
   }
 
   [[nodiscard]] std::string explain_refusal(SessionHandle session,
@@ -130,7 +131,7 @@ class MarketClient::Implementation {
     if (const std::string reason = clients_[partition].explain_refusal(session); !reason.empty()) {
       return fmt::format("partition {}: {}", partition, reason);
     }
-    if (map_day_ != 0 && !is_map_outdated(partition, session)) return {};
+    if (map_count_ != 0 && !is_map_outdated(partition, session)) return {};
     return "back pressure: the routing map has not arrived" +
            (fetchers_.empty() ? "" : ": " + fetchers_.begin()->second.explain_failure());
   }
@@ -170,7 +171,7 @@ class MarketClient::Implementation {
   }
 
   [[nodiscard]] bool is_map_outdated(std::size_t partition, SessionHandle session) const {
-    return clients_[partition].get_trading_day(session) > map_day_;
+    return clients_[partition].get_trading_day(session) > map_days_[partition];
   }
 
   // The status of an order that must wait for the map.
@@ -185,7 +186,7 @@ class MarketClient::Implementation {
   link::PassResult run_pass(bool may_defer_batches) {
     poller_->poll_network();
     const MonotonicTime now = MonotonicTime::clock::now();
-    const std::uint64_t previous_day = map_day_;
+    const std::uint64_t previous_map_count = map_count_;
     link::PassResult result{now, 0, now + kCheckInterval};
     outcomes_.assign(deferred_outcomes_.begin(), deferred_outcomes_.end());
     deferred_outcomes_.clear();
@@ -200,7 +201,7 @@ class MarketClient::Implementation {
     if (has_status_changed_ && now >= scan_time_) close_superseded_sessions(now);
     if (now >= check_time_) check_map(now);
     if (!fetchers_.empty()) result.work_count += poll_fetchers(now);
-    result.has_event |= !outcomes_.empty() || map_day_ != previous_day;
+    result.has_event |= !outcomes_.empty() || map_count_ != previous_map_count;
     return result;
   }
 
@@ -226,18 +227,7 @@ class MarketClient::Implementation {
     return clients_[partition].is_available() && !get_session(partition, session).has_ended();
   }
 
-  // A recovery may make the day of the map's partition void, and the others then begin that day
-  // with another map. This keeps the map until they do.
-  void lower_map_day(SessionHandle session) {
-    std::uint64_t day = 0;
-    for (std::size_t partition = 0; partition < clients_.size(); ++partition) {
-      if (!is_serving(partition, session)) continue;
-      day = std::max<std::uint64_t>(day, clients_[partition].get_trading_day(session));
-    }
-    if (day != 0) map_day_ = std::min(map_day_, day);
-  }
-
-  // Fetches from the next partition that is up and has a later day than the map.
+  // Fetches from the next partition that is up and has begun a day that the map does not cover.
   void check_map(MonotonicTime now) {
     check_time_ = now + kCheckInterval;
     std::erase_if(fetchers_, [this](const auto& item) {
@@ -247,7 +237,6 @@ class MarketClient::Implementation {
     const auto blocked = std::ranges::find(sessions_, std::exchange(blocked_session_, {}));
     const SessionHandle session =
         blocked != sessions_.end() ? *blocked : sessions_[check_count_++ % sessions_.size()];
-    if (map_day_ != 0 && !is_serving(map_partition_, session)) lower_map_day(session);
     for (std::size_t count = 0; count < clients_.size(); ++count) {
       source_ = (source_ + 1) % clients_.size();
       const Client& source = clients_[source_];
@@ -264,14 +253,27 @@ class MarketClient::Implementation {
     }
   }
 
+  // A recovery can make the source's day void, and a partition that has yet to begin that day then
+  // begins it with another map. So the map counts only for the days that have begun.
+  void install_map(std::size_t source, const client::FetchedRoutes& routes) {
+    map_ = client::make_routing_map(map_.get_hash_partition_count(), routes.table);
+    map_days_.assign(clients_.size(), 0);
+    for (std::size_t partition = 0; partition < clients_.size(); ++partition) {
+      for (const SessionHandle session : sessions_) {
+        const std::uint64_t day = clients_[partition].get_trading_day(session);
+        map_days_[partition] = std::max(map_days_[partition], std::min(day, routes.day));
+      }
+    }
+    map_days_[source] = routes.day;
+    ++map_count_;
+  }
+
   std::size_t poll_fetchers(MonotonicTime now) {
     std::size_t work_count = 0;
     for (auto& [partition, fetcher] : fetchers_) {
       work_count += fetcher.poll_links(now);
       if (const client::FetchedRoutes* routes = fetcher.find_result()) {
-        map_ = client::make_routing_map(map_.get_hash_partition_count(), routes->table);
-        map_day_ = routes->day;
-        map_partition_ = partition;
+        install_map(partition, *routes);
         fetchers_.clear();
         break;
       }
@@ -293,10 +295,10 @@ class MarketClient::Implementation {
   std::vector<MarketOutcome> deferred_outcomes_;
 
   RoutingMap map_;
-  // The trading day of `map_`; 0 before the first fetch.
-  std::uint64_t map_day_ = 0;
-  // The one that sent it.
-  std::size_t map_partition_ = 0;
+  // The number of maps that have arrived.
+  std::uint64_t map_count_ = 0;
+  // By partition, the latest trading day for which `map_` counts.
+  std::vector<std::uint64_t> map_days_;
   // By partition.
   std::map<std::size_t, client::RouteFetcher> fetchers_;
   // When the latest of them began.

@@ -57,7 +57,9 @@ def test_map_comes_from_another_partition(cluster: Cluster, slotlog: ModuleType)
             wait_until(lambda: find_partitions() == [1] * 8, "all have the second map")
 
 
-def test_map_of_a_void_day_is_fetched_again(cluster: Cluster, slotlog: ModuleType) -> None:
+@pytest.mark.parametrize("polls_before_close", [True, False])
+def test_map_of_a_void_day_is_fetched_again(cluster: Cluster, slotlog: ModuleType,
+                                            polls_before_close: bool) -> None:
     def has_partition(partition: int) -> bool:
         client.wait(0.01)
         return bool(client.find_partition("AAPL") == partition)
@@ -82,11 +84,34 @@ def test_map_of_a_void_day_is_fetched_again(cluster: Cluster, slotlog: ModuleTyp
         cluster.read_output("recover", "--partition", 1, "--confirm")
         start_partition(cluster, 1)
         cluster.read_output("move-keys", "AAPL", "--to", 1)
-        wait_until(lambda: list_statuses(client, session)[1] == "REJECTED", "the session has ended")
-        client.wait(0.01)
+        if polls_before_close:
+            wait_until(lambda: list_statuses(client, session)[1] == "REJECTED", "it has ended")
+            client.wait(0.01)
         for step in ("halt", "close-day", "resume"):
             cluster.read_output(step)
         wait_until(lambda: has_partition(1), "the client has the new map of day 2")
+
+
+def test_ended_session_keeps_the_map_while_the_days_differ(cluster: Cluster,
+                                                           slotlog: ModuleType) -> None:
+    def is_accepted(key: str) -> bool:
+        client.wait(0.01)
+        return bool(client.submit(sessions[1], key, b"order"))
+
+    cluster.read_output("close-day", "--partition", 1, "--day", 1)
+    with (slotlog.MarketClient(cluster.directory) as client,
+          slotlog.Client(cluster.directory / "partition-1") as successor):
+        sessions = [client.open_session(firm, 0) for firm in (0, 1)]
+        wait_until(lambda: all(list_statuses(client, session) == ["OPEN"] * 2
+                               for session in sessions), "both sessions have opened")
+        wait_until(lambda: is_accepted("AAPL") and is_accepted("ACME"), "the client has the map")
+        successor.open_session(0, 0)
+        wait_until(lambda: successor.wait(0.01)
+                   or list_statuses(client, sessions[0])[1] == "SUPERSEDED", "it is superseded")
+        with refuse_new_links(cluster):
+            for _ in range(10):
+                client.wait(0.01)
+            assert "routing map" not in client.explain_refusal(sessions[1], "ACME")
 
 
 def test_superseded_session_opens_in_no_further_partition(cluster: Cluster,
