@@ -12,3 +12,6 @@
 | Promotion and fail-back | The page omitted the gateway's keys, `--engine` on separate hosts, the old directories of the other hosts, and that spares start last | Added |
 
 **Cause.** No test followed these steps. The programs are unchanged.
+
+An independent test of the operator's tools, by a model, found the same in the changelog (reproduction `upgrade_leaves_spare_on_old_release`). Its steps named no spare, so an idle one kept the old wire version and took no seat.
+They now stop and start the spares, within maintenance.
