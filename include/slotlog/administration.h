@@ -24,7 +24,8 @@ enum class AdminAction : std::uint8_t {
   // The key of that replica, or of its engine. Only releases before 0.4 log it.
   kRetireReplicaKey,
   // The rest have no subject. After kBeginHalt clients refuse new orders, while those in flight
-  // still commit. After kHalt the replicas refuse them too, until kResume.
+  // still commit. After kHalt the replicas refuse them too, until kResume. If the engines answer
+  // halted orders, those commit as EntryKind::kHaltedOrder instead.
   kBeginHalt,
   kHalt,
   kResume,

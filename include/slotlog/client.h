@@ -59,8 +59,8 @@ enum class SessionStatus : std::uint8_t {
 // Only kAccepted sends the order. After any other status it will never commit.
 enum class SubmitStatus : std::uint8_t {
   kAccepted,
-  // The session is still opening, its window is full, it is at its rate limit, or the Client has
-  // too many orders outstanding. Poll, then submit the order again.
+  // The session is still opening, its window or its link's ring is full, or it is at its rate
+  // limit, credit or congestion window. Poll, then submit the order again.
   kBackPressure,
   // Two replicas count as down: after the grace period (80 ms) if links closed or an outage is
   // reported, and after 1 s of silence or of a view change. A new Client waits up to 5 s for them.

@@ -69,7 +69,8 @@ class StateMachine {
   virtual void apply_entry(const Entry& entry, OutputWriter& output) = 0;
   // Appends the state to `bytes`. Equal states must give equal bytes.
   virtual void save_state(std::vector<std::byte>& bytes) const = 0;
-  // Replaces the state by one that save_state() wrote on two replicas.
+  // Replaces the state by one that save_state() wrote, at this engine or on two replicas. It may be
+  // an earlier state, after which apply_entry() gets the same entries again.
   virtual void restore_state(std::span<const std::byte> bytes) = 0;
 
   // The earliest Entry::timestamp_ns at which the state needs an entry, if any. At that time the

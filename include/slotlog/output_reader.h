@@ -34,7 +34,7 @@ struct OutputStreamOptions {
   std::optional<std::uint64_t> from_generation;
   std::optional<std::uint64_t> previous_index;
   // The get_output_generation() that the caller stored with that message. After `slotlog
-  // accept-build`, poll() throws RecoveryError unless this or `previous_index` proves it valid.
+  // accept-build`, poll() throws RecoveryError unless this and `previous_index` prove it valid.
   std::uint32_t from_output_generation = 0;
   // Selects only what the engine has addressed to this session number of `firm`, with sequences of
   // its own.

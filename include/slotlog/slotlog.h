@@ -23,7 +23,7 @@ extern "C" {
 typedef enum SlotlogResult {
   SLOTLOG_OK = 0,
 
-  /* Refusals by slotlog_client_submit(): the order was not sent and will never commit. */
+  /* Results of slotlog_client_submit(): the order was not sent and will never commit. */
   SLOTLOG_BACK_PRESSURE = 1, /* Flow control: wait, then submit the order again. */
   SLOTLOG_UNAVAILABLE = 2,
   SLOTLOG_SESSION_ENDED = 3,
@@ -76,7 +76,8 @@ typedef uint32_t SlotlogSession;
 #define SLOTLOG_CONNECTION_PER_SESSION 1U
 /* A flag of slotlog_client_open_session(). */
 #define SLOTLOG_FETCH_HISTORY 1U
-/* Selects the lowest session number that no process with the same key file uses. */
+/* Selects the lowest session number that no other client uses. It can rise until the session has
+ * opened. */
 #define SLOTLOG_ANY_SESSION_NUMBER UINT32_MAX
 
 typedef enum SlotlogSessionStatus {

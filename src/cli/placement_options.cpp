@@ -30,7 +30,7 @@ void PlacementOptions::add_options(OptionParser& parser) {
   spares_.add_options(parser);
   parser.add_option(
       "--base-port", plan_->base_port,
-      "First of six consecutive ports for network and RDMA links (default: a random free range)");
+      "First of nine consecutive ports for network and RDMA links (default: a random free range)");
   parser
       .add_option("--buffer-size", buffer_size_,
                   "Write-ahead buffer of each replica, such as 64MiB (default: 512MiB)")
