@@ -15,6 +15,8 @@ using namespace protocol;
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kPollInterval = std::chrono::milliseconds(20);
+// Between searches for a complete snapshot, which visit every segment.
+constexpr Duration kSearchInterval = std::chrono::milliseconds(100);
 constexpr Duration kRetryInterval = std::chrono::seconds(1);
 constexpr Duration kWarningInterval = std::chrono::seconds(10);
 // Output that no engine can supply delays the next snapshot for this long.
@@ -23,17 +25,20 @@ constexpr Duration kOutputTimeout = std::chrono::seconds(60);
 void report_event(std::string_view text) { spdlog::warn("{}", text); }
 
 // Whether the output up to `snapshot` is stored. It may end, or have a gap, at a segment that the
-// engines have deleted. Without `client`, any missing index counts as such.
+// engines have deleted. Without `mirror`, any missing index counts as such.
 bool has_output(const engine::EngineStore& store, const engine::StoredSnapshot& snapshot,
-                const engine::ObjectClient* client) {
+                const engine::EngineMirror* mirror) {
+  const MonotonicTime now = Clock::now();
   const auto is_deleted = [&](const ObjectDigest& index) {
-    return client == nullptr || client->has_failed(index.digest);
+    return mirror == nullptr || mirror->is_index_unavailable(index);
   };
   ObjectDigest previous;
   for (const auto& [name, is_complete] : store.find_segments(0, snapshot.get_index())) {
     const auto index = store.get_output().find_index(name.first_index);
+    const bool awaits_output =
+        !is_complete && (mirror == nullptr || !mirror->is_segment_declined(name.first_index, now));
     if (!index ? !is_deleted(name.index)
-               : !is_complete || (index->previous != ObjectDigest{} &&
+               : awaits_output || (index->previous != ObjectDigest{} &&
                                   index->previous != previous && !is_deleted(index->previous))) {
       return false;
     }
@@ -44,10 +49,10 @@ bool has_output(const engine::EngineStore& store, const engine::StoredSnapshot& 
 
 // 0 if there is none.
 std::uint64_t find_complete_snapshot(const engine::EngineStore& store,
-                                     const engine::ObjectClient* client) {
+                                     const engine::EngineMirror* mirror) {
   std::uint64_t index = 0;
   for (const engine::StoredSnapshot& snapshot : store.get_manifest().snapshots) {
-    if (snapshot.is_certified() && snapshot.is_complete && has_output(store, snapshot, client)) {
+    if (snapshot.is_certified() && snapshot.is_complete && has_output(store, snapshot, mirror)) {
       index = snapshot.get_index();
     }
   }
@@ -103,6 +108,7 @@ void EngineCopy::copy_files(const std::stop_token& stop_token) {
   engine::ObjectClient client(config_, credentials_, poller, report_event);
   engine::EngineMirror mirror(store_, client);
   MonotonicTime complete_time = Clock::now();
+  MonotonicTime search_time = complete_time;
   MonotonicTime warning_time = complete_time + kWarningInterval;
   while (!stop_token.stop_requested()) {
     const MonotonicTime now = Clock::now();
@@ -120,8 +126,9 @@ void EngineCopy::copy_files(const std::stop_token& stop_token) {
     store_.save_manifest();
     if (mirror.is_complete()) {
       snapshot_index_ = store_.get_certified_snapshot().get_index();
-    } else if (work_count == 0) {
-      snapshot_index_ = std::max(snapshot_index_.load(), find_complete_snapshot(store_, &client));
+    } else if (now >= search_time) {
+      search_time = now + kSearchInterval;
+      snapshot_index_ = std::max(snapshot_index_.load(), find_complete_snapshot(store_, &mirror));
     }
     if (snapshot_index_ >= get_value(ledger.certificates[0].digest.index) ||
         client.has_reachable_source()) {

@@ -1,7 +1,6 @@
 #include "engine/segment_merger.h"
 
 #include "base/read_error_guard.h"
-#include "engine_store/object_server.h"
 #include "engine_store/replica_reserve.h"
 
 namespace slotlog::engine {
@@ -118,8 +117,8 @@ bool SegmentMerger::poll_merge() {
   }
   const SegmentName& name = names_.at(indexes_.size());
   const std::optional<ByteVector> bytes =
-      client_->poll_object(make_object_name(FileKind::kIndex, name.index.digest), name.index.size);
-  if (!bytes) return client_->is_absent(name.index.digest);
+      client_->poll_object(FileKind::kIndex, name.index);
+  if (!bytes) return client_->is_absent(FileKind::kIndex, name.index);
   const std::optional<SegmentIndex> index = decode_segment_index(*bytes);
   if (!index || index->name != name || !has_tables_within_output(*index)) return true;
   const std::filesystem::path directory = get_copy_directory(indexes_.size());

@@ -332,7 +332,7 @@ void SnapshotManager::request_snapshot(MonotonicTime now) {
     store_.remove_snapshot(snapshots.back().get_index());
   }
   if (!divergence_) return;
-  if (!peers_.get_client().is_absent(newest.digest.snapshot.digest)) {
+  if (!peers_.get_client().is_absent(FileKind::kSnapshot, newest.digest.snapshot)) {
     divergence_->deadline = now + kAbsentStateTimeout;
   } else if (now >= divergence_->deadline) {
     throw InputError(
@@ -347,16 +347,16 @@ void SnapshotManager::request_snapshot(MonotonicTime now) {
 bool SnapshotManager::poll_start_snapshot(MonotonicTime now) {
   if (!required_index_ || !context_->awaits_start_snapshot.load()) return false;
   const ObjectClient& client = peers_.get_client();
-  const auto is_unavailable = [&](const ObjectDigest& object) {
-    return client.is_absent(object.digest) ||
+  const auto is_unavailable = [&](FileKind kind, const ObjectDigest& object) {
+    return client.is_absent(kind, object) ||
            (now >= connect_deadline_ &&
-            (client.has_failed(object.digest) || !client.has_reachable_source()));
+            (client.has_failed(kind, object) || client.is_overdue(kind, object) || !client.has_reachable_source()));
   };
   const EngineLedger& ledger = get_ledger();
   const bool needs_import = LogIndex{passed_index_} < ledger.import_index;
   const bool has_list = !needs_import || mirror_.poll_list(ledger.imported_output) != nullptr;
-  if (passed_index_ >= *required_index_ || is_unavailable(ledger.certificates[0].digest.snapshot) ||
-      (needs_import && is_unavailable(ledger.imported_output))) {
+  if (passed_index_ >= *required_index_ || is_unavailable(FileKind::kSnapshot, ledger.certificates[0].digest.snapshot) ||
+      (needs_import && is_unavailable(FileKind::kList, ledger.imported_output))) {
     context_->awaits_start_snapshot.store(false);
     return false;
   }

@@ -5,7 +5,6 @@
 #include <boost/range/adaptor/reversed.hpp>
 
 #include "base/whole_file.h"
-#include "engine_store/object_server.h"
 #include "engine_store/replica_reserve.h"
 
 namespace slotlog::engine {
@@ -14,6 +13,7 @@ namespace {
 using namespace protocol;
 
 constexpr std::size_t kMaxIndexDownloadCount = 16;
+constexpr std::size_t kMaxAttemptCount = 2;
 // A faulty engine chooses the size of its own list. This holds 130,000 segments.
 constexpr std::uint64_t kMaxListBytes = 8 * kMebibyte;
 // Covers the restart of a peer.
@@ -26,19 +26,27 @@ constexpr int kRetryDelayFactor = 4;
 }  // namespace
 
 void EngineMirror::expect_snapshot(const EngineLedger& ledger, std::uint64_t min_index) {
-  std::optional<std::uint64_t> failed_index;
+  const auto is_overdue = [this](const EngineDigest& digest) {
+    return client_->is_overdue(FileKind::kSnapshot, digest.snapshot, snapshot_timeout_.get_delay());
+  };
+  const auto is_unavailable = [&](const EngineDigest& digest) {
+    return client_->has_failed(FileKind::kSnapshot, digest.snapshot) || is_overdue(digest);
+  };
+  std::optional<EngineDigest> failed;
   for (const StoredSnapshot& snapshot : store_->get_manifest().snapshots) {
     if (!snapshot.is_certified() || snapshot.get_index() < min_index) continue;
-    if (snapshot.is_complete || !client_->has_failed(snapshot.digest.snapshot.digest)) return;
-    failed_index = snapshot.get_index();
+    if (snapshot.is_complete || !is_unavailable(snapshot.digest)) return;
+    failed = snapshot.digest;
   }
   for (const EngineCertificate& certificate : ledger.certificates) {
     if (certificate.log_index == LogIndex{} || get_value(certificate.digest.index) < min_index ||
-        client_->has_failed(certificate.digest.snapshot.digest)) {
+        is_unavailable(certificate.digest)) {
       continue;
     }
-    if (failed_index > store_->get_manifest().certified_index)
-      store_->remove_snapshot(*failed_index);
+    if (failed && get_value(failed->index) > store_->get_manifest().certified_index) {
+      store_->remove_snapshot(get_value(failed->index));
+      if (is_overdue(*failed)) snapshot_timeout_.double_delay();
+    }
     return store_->expect_snapshot(certificate);
   }
 }
@@ -60,7 +68,7 @@ std::size_t EngineMirror::poll_mirror(const EngineLedger& ledger, MonotonicTime 
   has_indexes &= fetch_indexes(should_reread);
   store_->get_output().set_awaits_index(!has_indexes);
   is_complete &= select_segment(now) && has_indexes;
-  const std::size_t work_count = advance_fetch(now) + (store_->get_version() - version);
+  const std::size_t work_count = advance_attempts(now) + (store_->get_version() - version);
   client_->send_requests();
   is_complete_ = is_complete && version == store_->get_version();
   if (!has_snapshots_and_list || version != store_->get_version() || !have_all_attempts_failed()) {
@@ -74,10 +82,10 @@ bool EngineMirror::have_all_attempts_failed() const {
   return client_->has_reachable_source() &&
          std::ranges::all_of(missing_indexes_,
                              [this](const ObjectDigest& index) {
-                               return client_->has_latest_attempt_failed(index.digest);
+                               return client_->has_latest_attempt_failed(FileKind::kIndex, index);
                              }) &&
          std::ranges::all_of(incomplete_segments_, [this](const auto& index) {
-           return retry_times_.contains(index->name.first_index);
+           return failures_.contains(index->name.first_index);
          });
 }
 
@@ -85,11 +93,23 @@ std::optional<std::uint64_t> EngineMirror::find_unobtainable_index() const {
   for (const auto& [name, is_complete] :
        boost::adaptors::reverse(store_->get_manifest().segments)) {
     if (!is_complete &&
-        (retry_times_.contains(name.first_index) || client_->is_absent(name.index.digest))) {
+        (failures_.contains(name.first_index) || client_->is_absent(FileKind::kIndex, name.index))) {
       return name.first_index;
     }
   }
   return std::nullopt;
+}
+
+bool EngineMirror::is_index_unavailable(const ObjectDigest& digest) const {
+  return client_->has_latest_attempt_failed(FileKind::kIndex, digest) ||
+         client_->is_overdue(FileKind::kIndex, digest);
+}
+
+bool EngineMirror::is_segment_declined(std::uint64_t first_index, MonotonicTime now) const {
+  const Attempt* attempt = find_attempt(first_index);
+  const auto failure = failures_.find(first_index);
+  return (attempt != nullptr && attempt->is_overdue(now)) ||
+         (failure != failures_.end() && failure->second.has_single_source);
 }
 
 // Only the newest one counts, because the peers may have deleted the others.
@@ -108,9 +128,9 @@ bool EngineMirror::fetch_snapshots() {
       bytes = read_snapshot(store_->get_directory(), snapshot.digest);
     }
     if (!bytes) {
-      bytes = client_->poll_object(
-          make_object_name(FileKind::kSnapshot, object.digest, snapshot.get_index()), object.size);
+      bytes = client_->poll_object(FileKind::kSnapshot, object, snapshot.get_index());
       if (!bytes) continue;
+      snapshot_timeout_.reset_delay();
       ++snapshot_count_;
     }
     checked_snapshots_.clear();
@@ -124,26 +144,25 @@ bool EngineMirror::fetch_snapshots() {
 }
 
 bool EngineMirror::fetch_indexes(bool should_reread) {
-  std::size_t obtainable_count = 0;
+  bool is_complete = true;
+  std::size_t download_count = 0;
   for (const ObjectDigest& digest : missing_indexes_) {
     std::optional<SegmentIndex> index;
-    if (should_reread || !client_->is_absent(digest.digest))
+    if (should_reread || !client_->is_absent(FileKind::kIndex, digest))
       index = store_->find_index_file(digest);
     if (!index) {
-      if (const auto bytes = poll_index(digest)) index = decode_segment_index(*bytes);
+      const std::optional<ByteVector> bytes = client_->poll_object(FileKind::kIndex, digest);
+      if (bytes) index = decode_segment_index(*bytes);
     }
     if (index) {
       store_->add_index(*index);
       if (!store_->get_output().find_index(digest.digest)) trimmed_index_ = digest;
       planned_version_ = 0;
     }
-    if (!client_->is_absent(digest.digest) && ++obtainable_count == kMaxIndexDownloadCount) break;
+    is_complete &= client_->is_absent(FileKind::kIndex, digest);
+    if (!is_index_unavailable(digest) && ++download_count == kMaxIndexDownloadCount) break;
   }
-  return obtainable_count == 0;
-}
-
-std::optional<ByteVector> EngineMirror::poll_index(const ObjectDigest& digest) {
-  return client_->poll_object(make_object_name(FileKind::kIndex, digest.digest), digest.size);
+  return is_complete;
 }
 
 // A listed segment that crosses a boundary has other output too, so its engine first splits it.
@@ -214,61 +233,92 @@ void EngineMirror::plan_segments(const EngineLedger& ledger) {
     expected_index = index && name.first_index - 1 > start_index ? index->previous : ObjectDigest{};
   }
   add_missing_index(expected_index);
-  std::erase_if(retry_times_, [&](const auto& entry) {
+  std::erase_if(failures_, [&](const auto& entry) {
     const StoredSegment* segment = store_->find_segment(entry.first);
     return segment == nullptr || segment->is_complete;
   });
 }
 
+const EngineMirror::Attempt* EngineMirror::find_attempt(std::uint64_t first_index) const {
+  const auto found = std::ranges::find(attempts_, first_index, [](const Attempt& attempt) {
+    return attempt.fetch.get_name().first_index;
+  });
+  return found == attempts_.end() ? nullptr : &*found;
+}
+
+// A segment without a failure goes first, so that a liar cannot fill the time with repeats. The
+// first overdue attempt is never abandoned, because its only source may be correct.
 bool EngineMirror::select_segment(MonotonicTime now) {
   bool is_complete = true;
+  bool is_searching = std::ranges::all_of(
+      attempts_, [now](const Attempt& attempt) { return attempt.is_overdue(now); });
+  const SegmentIndex* next = nullptr;
   for (const std::shared_ptr<const SegmentIndex>& index : incomplete_segments_) {
-    const auto retry = retry_times_.find(index->name.first_index);
+    const auto failure = failures_.find(index->name.first_index);
+    const bool has_failed = failure != failures_.end();
     // The answer shows whether a source still has the segment.
-    if (retry != retry_times_.end()) static_cast<void>(poll_index(index->name.index));
-    is_complete &= client_->is_absent(index->name.index.digest);
-    if (!fetch_ && (retry == retry_times_.end() || now >= retry->second)) {
-      fetch_.emplace(store_->get_directory(), *index, *client_);
-      fetch_start_time_ = now;
-      has_all_sources_ = client_->are_all_reachable();
+    if (has_failed) static_cast<void>(client_->poll_object(FileKind::kIndex, index->name.index));
+    is_complete &= client_->is_absent(FileKind::kIndex, index->name.index);
+    if (is_searching && find_attempt(index->name.first_index) == nullptr &&
+        (!has_failed || (next == nullptr && now >= failure->second.retry_time))) {
+      next = index.get();
+      is_searching = has_failed;
     }
-    if (fetch_ && !is_complete) break;
+    if (!is_searching && !is_complete) break;
   }
+  if (next == nullptr) return is_complete;
+  if (attempts_.size() == kMaxAttemptCount) {
+    record_failure(attempts_.back(), now);
+    attempts_.pop_back();
+  }
+  attempts_.emplace_back(*store_, *next, *client_, now);
   return is_complete;
 }
 
-std::size_t EngineMirror::advance_fetch(MonotonicTime now) try {
-  if (!fetch_) return 0;
-  const SegmentName name = fetch_->get_name();
-  const StoredSegment* listed = store_->find_segment(name.first_index);
-  if (listed == nullptr || listed->name != name || listed->is_complete) {
-    fetch_.reset();
-    return 1;
+void EngineMirror::record_failure(const Attempt& attempt, MonotonicTime now) {
+  failures_[attempt.fetch.get_name().first_index] = {
+      now + std::max(kMinRetryDelay, kRetryDelayFactor * (now - attempt.start_time)),
+      attempt.fetch.has_single_source()};
+  if (attempt.fetch.has_written()) ++segment_count_;
+}
+
+std::size_t EngineMirror::advance_attempts(MonotonicTime now) try {
+  std::size_t work_count = 0;
+  for (auto attempt = attempts_.begin(); attempt != attempts_.end();) {
+    const bool has_ended = advance_attempt(*attempt, now, work_count);
+    attempt = has_ended ? attempts_.erase(attempt) : std::next(attempt);
+    work_count += has_ended ? 1 : 0;
   }
-  check_replica_reserve(store_->get_directory(), store_->get_disk_reserve_bytes());
-  const std::size_t work_count = fetch_->poll_fetch();
-  if (!fetch_->has_ended()) return work_count;
-  if (const std::optional<Extent>& extent = fetch_->get_missing_extent()) {
-    if (!retry_times_.contains(name.first_index)) {
-      store_->report_event(fmt::format(
-          "cannot read messages {} to {} of {} from {}, and no peer has supplied them",
-          extent->first_sequence, extent->end_sequence - 1, describe_output(extent->output_id),
-          get_file_path(store_->get_directory(), FileKind::kOutput, name.first_index).string()));
-    }
-    if (has_all_sources_ && client_->are_all_reachable()) {
-      store_->get_output().set_state(name.first_index, StoredOutput::State::kLost);
-    }
-    retry_times_[name.first_index] =
-        now + std::max(kMinRetryDelay, kRetryDelayFactor * (now - fetch_start_time_));
-  } else {
-    store_->set_segment_complete(name.first_index, true);
-  }
-  if (fetch_->has_written() || !fetch_->get_missing_extent()) ++segment_count_;
-  fetch_.reset();
-  return 1;
+  return work_count;
 } catch (const std::system_error&) {
-  fetch_.reset();
+  attempts_.clear();
   throw;
+}
+
+bool EngineMirror::advance_attempt(Attempt& attempt, MonotonicTime now, std::size_t& work_count) {
+  const SegmentName name = attempt.fetch.get_name();
+  const StoredSegment* listed = store_->find_segment(name.first_index);
+  if (listed == nullptr || listed->name != name || listed->is_complete) return true;
+  check_replica_reserve(store_->get_directory(), store_->get_disk_reserve_bytes());
+  work_count += attempt.fetch.poll_fetch();
+  if (!attempt.fetch.has_ended()) return false;
+  const std::optional<Extent>& extent = attempt.fetch.get_missing_extent();
+  if (!extent) {
+    store_->set_segment_complete(name.first_index, true);
+    ++segment_count_;
+    return true;
+  }
+  if (!failures_.contains(name.first_index)) {
+    store_->report_event(fmt::format(
+        "cannot read messages {} to {} of {} from {}, and no peer has supplied them",
+        extent->first_sequence, extent->end_sequence - 1, describe_output(extent->output_id),
+        get_file_path(store_->get_directory(), FileKind::kOutput, name.first_index).string()));
+  }
+  if (attempt.has_all_sources && client_->are_all_reachable()) {
+    store_->get_output().set_state(name.first_index, StoredOutput::State::kLost);
+  }
+  record_failure(attempt, now);
+  return true;
 }
 
 const SegmentList* EngineMirror::poll_list(const ObjectDigest& digest) {
@@ -278,8 +328,8 @@ const SegmentList* EngineMirror::poll_list(const ObjectDigest& digest) {
   const std::filesystem::path path = get_list_path(store_->get_directory(), digest.digest);
   std::optional<ByteVector> bytes = read_object(path, 0, digest);
   if (!bytes) {
-    bytes = client_->poll_object(make_object_name(FileKind::kList, digest.digest), digest.size);
-    if (!bytes) return client_->is_absent(digest.digest) ? &kEmptyList : nullptr;
+    bytes = client_->poll_object(FileKind::kList, digest);
+    if (!bytes) return client_->is_absent(FileKind::kList, digest) ? &kEmptyList : nullptr;
     replace_file_durably(path, *bytes);
   }
   return &(lists_[digest.digest] = decode_segment_list(*bytes));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <set>
 
 #include "engine_store/segment_fetch.h"
@@ -29,6 +30,11 @@ class EngineMirror {
   [[nodiscard]] bool is_exhausted() const { return is_exhausted_; }
   // The first index of the newest incomplete segment that the sources have failed to supply.
   [[nodiscard]] std::optional<std::uint64_t> find_unobtainable_index() const;
+  // Whether the latest download of this index has failed or is overdue.
+  [[nodiscard]] bool is_index_unavailable(const ObjectDigest& digest) const;
+  // Whether all sources but one have declined a part of this incomplete segment, and its fetch has
+  // failed or is overdue.
+  [[nodiscard]] bool is_segment_declined(std::uint64_t first_index, MonotonicTime now) const;
   [[nodiscard]] ObjectClient& get_client() const { return *client_; }
   [[nodiscard]] std::uint64_t get_fetched_snapshot_count() const { return snapshot_count_; }
   // Rises whenever output may have become readable.
@@ -41,6 +47,28 @@ class EngineMirror {
   void remove_lists_except(const std::set<crypto::Digest>& digests);
 
  private:
+  struct Attempt {
+    Attempt(const EngineStore& store, const SegmentIndex& index, ObjectClient& client,
+            MonotonicTime now)
+        : fetch(store.get_directory(), index, client),
+          start_time(now),
+          has_all_sources(client.are_all_reachable()) {}
+
+    [[nodiscard]] bool is_overdue(MonotonicTime now) const {
+      return fetch.has_single_source() && now >= start_time + kSingleSourceTimeout;
+    }
+
+    SegmentFetch fetch;
+    MonotonicTime start_time;
+    // They were reachable at that time.
+    bool has_all_sources;
+  };
+
+  struct Failure {
+    MonotonicTime retry_time;
+    bool has_single_source = false;
+  };
+
   // These four return whether their part is complete.
   bool fetch_snapshots();
   bool expect_imported_output(const protocol::EngineLedger& ledger);
@@ -49,8 +77,11 @@ class EngineMirror {
   [[nodiscard]] bool have_all_attempts_failed() const;
   void join_segments(const SegmentName& name);
   void plan_segments(const protocol::EngineLedger& ledger);
-  std::optional<ByteVector> poll_index(const ObjectDigest& digest);
-  std::size_t advance_fetch(MonotonicTime now);
+  [[nodiscard]] const Attempt* find_attempt(std::uint64_t first_index) const;
+  void record_failure(const Attempt& attempt, MonotonicTime now);
+  std::size_t advance_attempts(MonotonicTime now);
+  // Adds to `work_count`, and returns whether the attempt has ended.
+  bool advance_attempt(Attempt& attempt, MonotonicTime now, std::size_t& work_count);
 
   EngineStore* store_;
   ObjectClient* client_;
@@ -74,11 +105,11 @@ class EngineMirror {
   std::vector<ObjectDigest> missing_indexes_;
   std::vector<std::shared_ptr<const SegmentIndex>> incomplete_segments_;
   // Of the segments whose latest fetch failed, by first index.
-  std::map<std::uint64_t, MonotonicTime> retry_times_;
-  std::optional<SegmentFetch> fetch_;
-  MonotonicTime fetch_start_time_{};
-  // They were reachable at that time.
-  bool has_all_sources_ = false;
+  std::map<std::uint64_t, Failure> failures_;
+  // A second one runs beside one that is overdue.
+  std::list<Attempt> attempts_;
+  // Doubles when an overdue snapshot is abandoned, because its only source may be correct.
+  Backoff snapshot_timeout_{kSingleSourceTimeout, std::chrono::hours(24)};
 };
 
 }  // namespace slotlog::engine

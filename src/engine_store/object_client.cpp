@@ -14,7 +14,6 @@ using namespace protocol;
 
 constexpr std::size_t kMessagesPerPass = 64;
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
-constexpr Duration kSingleSourceTimeout = std::chrono::seconds(10);
 constexpr Duration kCancelTimeout = std::chrono::seconds(5);
 // Half of the ring, with tags.
 constexpr fetch::Settings kSettings{.max_window_bytes = 1536 * kKibibyte};
@@ -46,7 +45,9 @@ ObjectClient::ObjectClient(const config::ClusterConfig& config,
     : report_event_(std::move(report_event)),
       get_counters_(std::move(get_counters)),
       sources_(dial_sources(config, credentials, poller)),
-      fetcher_(create_senders(), now_, kSettings) {}
+      fetcher_(create_senders(), now_, kSettings) {
+  fetcher_.set_reachable_sources(0);
+}
 
 std::vector<fetch::Source> ObjectClient::create_senders() {
   std::vector<fetch::Source> senders;
@@ -67,6 +68,7 @@ std::size_t ObjectClient::poll_sources(MonotonicTime now) {
   for (std::size_t number = 0; number < sources_.size(); ++number) {
     message_count += read_messages(number);
   }
+  fetcher_.set_reachable_sources(get_reachable_sources());
   return message_count;
 }
 
@@ -125,16 +127,16 @@ fetch::SourceSet ObjectClient::get_reachable_sources() const {
 std::shared_ptr<fetch::DigestDownload> ObjectClient::start_download(const fetch::ObjectName& name,
                                                                     std::uint64_t size) {
   auto download = std::make_shared<fetch::DigestDownload>(name, size);
-  fetcher_.add_download(download, get_reachable_sources());
+  fetcher_.add_download(download);
   return download;
 }
 
-std::optional<ByteVector> ObjectClient::poll_object(const fetch::ObjectName& name,
-                                                    std::uint64_t size) {
-  Object& object = objects_[name.digest];
+std::optional<ByteVector> ObjectClient::poll_object(FileKind kind, const ObjectDigest& digest,
+                                                    std::uint64_t index) {
+  Object& object = objects_[{kind, digest.digest, digest.size}];
   object.poll_time = now_;
   if (!object.download && now_ >= object.retry_time && has_reachable_source()) {
-    object.download = start_download(name, size);
+    object.download = start_download(make_object_name(kind, digest.digest, index), digest.size);
     object.start_time = now_;
     object.has_all_sources = are_all_reachable();
   }
@@ -152,31 +154,35 @@ std::optional<ByteVector> ObjectClient::poll_object(const fetch::ObjectName& nam
                           std::cmp_equal(std::popcount(status.lacking_sources), sources_.size());
   // A source may still be joining the pieces of an index's segment.
   const bool was_lacking = std::exchange(object.is_lacking, is_lacking);
-  object.is_absent = is_lacking && (was_lacking || FileKind{name.kind} != FileKind::kIndex);
+  object.is_absent = is_lacking && (was_lacking || kind != FileKind::kIndex);
   if (object.has_failed) return std::nullopt;
   return download->take_bytes();
 }
 
-bool ObjectClient::has_failed(const crypto::Digest& digest) const {
-  const auto object = objects_.find(digest);
-  if (object == objects_.end()) return false;
-  // A correct source has then deleted the object, and the third may be a liar that never finishes.
-  const auto& download = object->second.download;
-  if (download && now_ >= object->second.start_time + kSingleSourceTimeout &&
-      std::popcount(download->get_status().declining_sources) >= 2) {
-    return true;
-  }
-  return object->second.has_failed && now_ < object->second.retry_time;
+const ObjectClient::Object& ObjectClient::get_object(FileKind kind,
+                                                     const ObjectDigest& digest) const {
+  static const Object kInitialObject;
+  const auto object = objects_.find({kind, digest.digest, digest.size});
+  return object == objects_.end() ? kInitialObject : object->second;
 }
 
-bool ObjectClient::has_latest_attempt_failed(const crypto::Digest& digest) const {
-  const auto object = objects_.find(digest);
-  return object != objects_.end() && object->second.has_failed;
+bool ObjectClient::has_failed(FileKind kind, const ObjectDigest& digest) const {
+  const Object& object = get_object(kind, digest);
+  return object.has_failed && now_ < object.retry_time;
 }
 
-bool ObjectClient::is_absent(const crypto::Digest& digest) const {
-  const auto object = objects_.find(digest);
-  return object != objects_.end() && object->second.is_absent;
+bool ObjectClient::has_latest_attempt_failed(FileKind kind, const ObjectDigest& digest) const {
+  return get_object(kind, digest).has_failed;
+}
+
+bool ObjectClient::is_absent(FileKind kind, const ObjectDigest& digest) const {
+  return get_object(kind, digest).is_absent;
+}
+
+bool ObjectClient::is_overdue(FileKind kind, const ObjectDigest& digest, Duration timeout) const {
+  const Object& object = get_object(kind, digest);
+  return object.download && object.download->get_status().has_single_source &&
+         now_ >= object.start_time + timeout;
 }
 
 }  // namespace slotlog::engine

@@ -8,6 +8,9 @@
 
 namespace slotlog::engine {
 
+// A download that all sources but one have declined stops delaying others after this time.
+inline constexpr Duration kSingleSourceTimeout = std::chrono::seconds(10);
+
 // Fetches objects by digest from engines' ObjectServers, and keeps their latest marks.
 class ObjectClient {
  public:
@@ -40,18 +43,24 @@ class ObjectClient {
   // The caller polls the result's outcome.
   [[nodiscard]] std::shared_ptr<fetch::DigestDownload> start_download(const fetch::ObjectName& name,
                                                                       std::uint64_t size);
-  // Repeats the download, with delays, for as long as it is called. Returns verified bytes.
-  [[nodiscard]] std::optional<ByteVector> poll_object(const fetch::ObjectName& name,
-                                                      std::uint64_t size);
-  // These describe the latest attempt of poll_object(). The first is true for a second, or while a
-  // slow attempt goes on that two sources have declined. The second requires that all sources were
-  // reachable.
-  [[nodiscard]] bool has_failed(const crypto::Digest& digest) const;
+  // Repeats the download, with delays, for as long as it is called. Returns verified bytes. `index`
+  // is that of a snapshot.
+  [[nodiscard]] std::optional<ByteVector> poll_object(FileKind kind, const ObjectDigest& digest,
+                                                      std::uint64_t index = 0);
+  // These describe the latest attempt of poll_object(). This one is true for a second.
+  [[nodiscard]] bool has_failed(FileKind kind, const ObjectDigest& digest) const;
   // The same, but also while the next attempt runs.
-  [[nodiscard]] bool has_latest_attempt_failed(const crypto::Digest& digest) const;
-  [[nodiscard]] bool is_absent(const crypto::Digest& digest) const;
+  [[nodiscard]] bool has_latest_attempt_failed(FileKind kind, const ObjectDigest& digest) const;
+  // All sources were reachable, and lacked it.
+  [[nodiscard]] bool is_absent(FileKind kind, const ObjectDigest& digest) const;
+  // It has run for `timeout`, and all sources but one have declined it.
+  [[nodiscard]] bool is_overdue(FileKind kind, const ObjectDigest& digest,
+                                Duration timeout = kSingleSourceTimeout) const;
 
  private:
+  // A faulty engine can name another object's digest as its list, with any size.
+  using ObjectKey = std::tuple<FileKind, crypto::Digest, std::uint64_t>;
+
   struct Object {
     std::shared_ptr<fetch::DigestDownload> download;
     MonotonicTime start_time{};
@@ -63,6 +72,8 @@ class ObjectClient {
     bool is_absent = false;
   };
 
+  // An initial Object if it is not being polled.
+  [[nodiscard]] const Object& get_object(FileKind kind, const ObjectDigest& digest) const;
   [[nodiscard]] fetch::SourceSet get_reachable_sources() const;
   std::vector<fetch::Source> create_senders();
   std::size_t read_messages(std::size_t number);
@@ -72,7 +83,7 @@ class ObjectClient {
   std::vector<Source> sources_;
   MonotonicTime now_ = MonotonicTime::clock::now();
   fetch::Fetcher fetcher_;
-  std::map<crypto::Digest, Object> objects_;
+  std::map<ObjectKey, Object> objects_;
   ByteVector send_buffer_;
   ring::ReadBuffer read_buffer_{link::kMaxRecordBytes};
 };

@@ -21,6 +21,9 @@ SegmentFetch::SegmentFetch(const std::filesystem::path& directory, const Segment
       scan_(index) {}
 
 std::size_t SegmentFetch::poll_fetch() {
+  has_single_source_ |= std::ranges::any_of(requests_, [](const Request& request) {
+    return request.download->get_status().has_single_source;
+  });
   std::size_t work_count = 0;
   while (!requests_.empty() &&
          requests_.front().download->get_outcome() != fetch::Outcome::kPending) {

@@ -20,6 +20,8 @@ class SegmentFetch {
   [[nodiscard]] bool has_written() const { return has_written_; }
   // A table or block that no source has supplied.
   [[nodiscard]] const std::optional<Extent>& get_missing_extent() const { return missing_extent_; }
+  // All sources but one have declined a table or block.
+  [[nodiscard]] bool has_single_source() const { return has_single_source_; }
 
  private:
   struct Request {
@@ -51,6 +53,7 @@ class SegmentFetch {
   std::optional<Extent> missing_extent_;
   bool has_written_ = false;
   bool has_ended_ = false;
+  bool has_single_source_ = false;
 };
 
 }  // namespace slotlog::engine

@@ -30,8 +30,10 @@ struct DownloadStatus {
   SourceSet contributors = 0;
   // The sources that have answered "not here" for the next byte.
   SourceSet lacking_sources = 0;
-  // The same for any byte of this attempt.
+  // The same for any byte.
   SourceSet declining_sources = 0;
+  // At most one of the Fetcher's sources has not declined. It may be a liar that never finishes.
+  bool has_single_source = false;
   // The sources of all attempts whose bytes were wrong. At least one of each attempt's is faulty.
   SourceSet suspects = 0;
   // With kLocalError.

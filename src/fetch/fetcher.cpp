@@ -1,5 +1,6 @@
 #include "fetch/fetcher.h"
 
+#include <bit>
 #include <limits>
 #include <system_error>
 
@@ -25,10 +26,19 @@ Fetcher::Fetcher(std::vector<Source> sources, MonotonicTime now, const Settings&
 }
 
 void Fetcher::add_download(const std::shared_ptr<Download>& download, SourceSet sources) {
-  const auto existing_sources = static_cast<SourceSet>((1U << sources_.size()) - 1);
-  waiting_.push_back({download, SourceSets(sources & existing_sources),
+  sources &= static_cast<SourceSet>((1U << sources_.size()) - 1);
+  waiting_.push_back({download, sources, SourceSets(sources & reachable_sources_),
                       Backoff(settings_.measurement_interval, settings_.stall_timeout / 2),
                       Backoff(settings_.probe_interval, kMaxAttemptTimeout)});
+}
+
+void Fetcher::set_reachable_sources(SourceSet sources) {
+  if (std::exchange(reachable_sources_, sources) == sources) return;
+  for (std::list<Transfer>* transfers : {&active_, &waiting_}) {
+    for (Transfer& transfer : *transfers) {
+      transfer.sets.add_sources(sources & transfer.permitted_sources);
+    }
+  }
 }
 
 template <class Action>
@@ -145,6 +155,9 @@ void Fetcher::accept_response(Transfer& transfer, Download& download, const Read
     // A source that reads sequentially may only have lost its position, so a new stream asks again.
     if (!stream.has_delivered) download.status_.lacking_sources |= make_source_set(source);
     download.status_.declining_sources |= download.status_.lacking_sources;
+    download.status_.has_single_source = transfer.has_single_source =
+        std::cmp_greater_equal(std::popcount(download.status_.declining_sources),
+                               std::max<std::size_t>(sources_.size(), 2) - 1);
     if (transfer.declined_sources == 0) transfer.declined_time = now_;
     if (!sources_[source].is_local()) {
       transfer.declined_sources |= make_source_set(source);
@@ -244,14 +257,16 @@ void Fetcher::start_attempt(Transfer& transfer, Download& download) {
     return;
   }
   if (status.contributors != 0) download.discard_bytes();
-  status.contributors = status.lacking_sources = status.declining_sources = 0;
+  status.contributors = status.lacking_sources = 0;
   transfer.attempt_time = transfer.progress_time = now_;
   start_stream(transfer, download);
 }
 
 void Fetcher::activate_downloads() {
   active_.remove_if([](const Transfer& transfer) { return transfer.download.expired(); });
-  while (!waiting_.empty() && active_.size() < settings_.max_active_downloads) {
+  const auto exempt_count =
+      static_cast<std::size_t>(std::ranges::count_if(active_, &Transfer::has_single_source));
+  while (!waiting_.empty() && active_.size() < settings_.max_active_downloads + exempt_count) {
     active_.splice(active_.end(), waiting_, waiting_.begin());
     Transfer& transfer = active_.back();
     update_transfer(transfer, [&](Download& download) { start_attempt(transfer, download); });

@@ -28,6 +28,9 @@ class Fetcher {
   // The caller polls the download's outcome, and cancels it by destroying it. After a failure, it
   // may add a new Download for the same object. The next poll_downloads() sends the first request.
   void add_download(const std::shared_ptr<Download>& download, SourceSet sources = kAllSources);
+  // By default, all are. A download asks those of its sources that have been reachable at any time
+  // since add_download(), and fails without waiting for the others.
+  void set_reachable_sources(SourceSet sources);
   // Returns false unless `message` is a well-formed response.
   bool handle_message(std::size_t source, ByteSpan message, MonotonicTime now);
   // Call at least every 100 ms, and at once if it returns true, which means that a local source is
@@ -61,6 +64,7 @@ class Fetcher {
 
   struct Transfer {
     std::weak_ptr<Download> download;
+    SourceSet permitted_sources = 0;
     SourceSets sets;
     // Doubles while streams end without a byte, so that a long round trip succeeds.
     Backoff drain_timeout;
@@ -75,6 +79,7 @@ class Fetcher {
     std::optional<Stream> stream;
     // Orders the transfers by their latest request.
     std::uint64_t request_number = 0;
+    bool has_single_source = false;
   };
 
   void advance_clock(MonotonicTime now);
@@ -101,6 +106,7 @@ class Fetcher {
 
   Settings settings_;
   std::vector<SourceState> sources_;
+  SourceSet reachable_sources_ = kAllSources;
   std::list<Transfer> active_;
   std::list<Transfer> waiting_;
   // Omits the caller's own pauses, which prove nothing about a source.

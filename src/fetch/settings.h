@@ -19,7 +19,8 @@ struct Settings {
   Duration probe_interval = std::chrono::seconds(8);
   // A download without a new byte for this long is unavailable.
   Duration stall_timeout = std::chrono::seconds(10);
-  // Further downloads wait, in the order in which they were added.
+  // Further downloads wait, in the order in which they were added. Those with `has_single_source`
+  // do not count.
   std::size_t max_active_downloads = 64;
 };
 

@@ -13,6 +13,16 @@ SourceSet SourceSets::get_current_set() const {
   return candidates_.empty() ? 0 : candidates_[attempt_count_ % candidates_.size()];
 }
 
+void SourceSets::add_sources(SourceSet sources) {
+  if (is_subset(sources, sources_)) return;
+  const SourceSet current_set = get_current_set();
+  sources_ |= sources;
+  update_candidates();
+  const auto superset = std::ranges::find_if(
+      candidates_, [current_set](SourceSet set) { return is_subset(current_set, set); });
+  attempt_count_ = superset - candidates_.begin();
+}
+
 void SourceSets::exclude_refuted_set(SourceSet contributors) {
   refuted_sets_.push_back(contributors);
   update_candidates();

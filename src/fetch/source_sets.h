@@ -16,6 +16,9 @@ class SourceSets {
   [[nodiscard]] SourceSet get_current_set() const;
   [[nodiscard]] bool has_alternative() const { return candidates_.size() > 1; }
 
+  // The current attempt goes on, with the result of get_current_set().
+  void add_sources(SourceSet sources);
+
   // Each of these ends the current attempt.
   void exclude_refuted_set(SourceSet contributors);
   void exclude_current_set();

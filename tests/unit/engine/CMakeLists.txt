@@ -1,2 +1,2 @@
-slotlog_add_unit_test(engine slotlog_engine)
+slotlog_add_unit_test(engine slotlog_audit slotlog_engine)
 target_sources(engine_test PRIVATE ../client/fake_replicas.cpp ../client/mock_cluster.cpp)

@@ -76,6 +76,33 @@ TEST(Fetcher, ReportsThePeersThatLackASlowObject) {
   }
 }
 
+TEST(Fetcher, AsksASourceThatBecomesReachable) {
+  FetchNetwork network(3);
+  network.peers[0].bytes_per_second = 4000;
+  network.fetcher->set_reachable_sources(0b001);
+  const ByteVector object = make_object(1'000'000);
+  const auto download = network.add_object(object);
+  network.run_until_idle(5s, 1ms);
+  EXPECT_EQ(network.peers[1].store.read_count + network.peers[2].store.read_count, 0U);
+  network.fetcher->set_reachable_sources(0b101);
+  EXPECT_LT(network.run_until_idle(10s, 1ms), 5.0);
+  expect_object(*download, object);
+}
+
+TEST(Fetcher, DownloadsWithASingleSourceLeaveRoomForOthers) {
+  FetchNetwork network(3, {.max_active_downloads = 2});
+  network.peers[0].bytes_per_second = 4000;
+  const std::array slow_downloads{network.add_object(make_object(1'000'000, 1)),
+                                  network.add_object(make_object(1'000'000, 2))};
+  network.peers[1].store.objects.clear();
+  network.peers[2].store.objects.clear();
+  const ByteVector object = make_object(100'000);
+  const auto download = network.add_object(object);
+  network.run_until_idle(20s, 1ms);
+  expect_object(*download, object);
+  for (const auto& slow : slow_downloads) EXPECT_EQ(slow->get_outcome(), Outcome::kPending);
+}
+
 TEST(Fetcher, PipelinesSmallObjects) {
   FetchNetwork network(1);
   network.peers[0].one_way_delay = 10ms;
