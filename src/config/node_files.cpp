@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "config/config_reader.h"
 #include "config/layout.h"
 
 namespace slotlog::config {
@@ -18,6 +19,18 @@ NodeFiles::NodeFiles(const ClusterConfig& config, const link::PeerIdentity& node
   } else {
     initial_ids_[live_path_] = find_file_id(live_path_);
   }
+}
+
+NodeFiles::Report NodeFiles::check_files() const {
+  const std::scoped_lock lock(check_mutex_);
+  const auto is_running = [this](Duration timeout) {
+    return check_.wait_for(timeout) == std::future_status::timeout;
+  };
+  if (check_.valid() && is_running(Duration{})) return {.is_stalled = true};
+  // If no thread can start, get() runs it.
+  check_ = std::async(std::launch::async | std::launch::deferred, &NodeFiles::list_lost_paths, this);
+  if (is_running(ConfigReader::kTimeout)) return {.is_stalled = true};
+  return {check_.get()};
 }
 
 std::vector<std::string> NodeFiles::list_lost_paths() const {

@@ -334,7 +334,9 @@ std::string Server::format_status() const {
   if (!node_.is_ready()) json["reason"] = "no state: waiting for both other memory nodes";
   json["settings"] = live_config_->reload_shared_settings();
   json["reached_spares"] = agent_.get_observation().reachability.reached_spares;
-  json["lost_paths"] = files_.list_lost_paths();
+  const config::NodeFiles::Report files = files_.check_files();
+  json["lost_paths"] = files.lost_paths;
+  json["files_stalled"] = files.is_stalled;
   json["awaited_memnodes"] = nlohmann::ordered_json::array();
   for (const MemnodeId node : kMemnodeIds) {
     if (node_.is_waiting_for(node)) json["awaited_memnodes"].push_back(get_value(node));

@@ -21,7 +21,7 @@ HealthReport HealthProbe::collect_report(std::set<link::PeerIdentity> missing_li
   HealthReport report{.initial_config = &config_->get_initial_config(),
                       .shared_settings = config_->reload_shared_settings(),
                       .missing_links = std::move(missing_links),
-                      .lost_paths = files_.list_lost_paths(),
+                      .files = files_.check_files(),
                       .is_disk_stalled = is_disk_stalled_};
   // Without a disconnect timeout, clients send no heartbeats.
   const Duration timeout = config_->get_initial_config().settings.disconnect_timeout;

@@ -18,7 +18,7 @@ struct HealthReport {
   const config::ClusterConfig* initial_config = nullptr;
   config::SettingTexts shared_settings;
   std::set<link::PeerIdentity> missing_links;
-  std::vector<std::string> lost_paths;
+  config::NodeFiles::Report files;
   // Committed entries wait for the disk, which has synced none for kDiskStallTimeout.
   bool is_disk_stalled = false;
   // Attached, and heard from within the disconnect timeout.

@@ -157,7 +157,7 @@ void add_health_metrics(const HealthReport& health, MetricsText& metrics) {
   metrics.add_metric("missing_links", "Nodes that this replica dials and has no link to.",
                      health.missing_links.size());
   metrics.add_metric("lost_paths", "Files that a restart needs and that were removed or replaced.",
-                     health.lost_paths.size());
+                     health.files.lost_paths.size());
   metrics.add_metric("disk_stalled", "Whether the disk has stopped syncing committed entries.",
                      health.is_disk_stalled ? 1 : 0);
   metrics.add_metric("sessions", "Sessions that are attached and not silent.",
