@@ -4,7 +4,7 @@ set -euo pipefail
 
 build_packages=(
   cmake dpkg-dev file g++ make ninja-build pkg-config
-  libbenchmark-dev libboost1.81-dev libcli11-dev libfccp-dev libfmt-dev libgmock-dev libgtest-dev
+  libbenchmark-dev libboost1.81-dev libcli11-dev libfmt-dev libgmock-dev libgtest-dev
   libbpf-dev libibverbs-dev libsodium-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxdp-dev
   libargon2-dev libxxhash-dev nlohmann-json3-dev python3
 )

@@ -4,34 +4,21 @@
 
 #include <algorithm>
 #include <charconv>
-#include <fstream>
 #include <limits>
 #include <map>
 #include <unordered_map>
 
-#define CSV_IO_NO_THREAD
-#pragma GCC diagnostic push
-#ifndef __clang__
-#pragma GCC diagnostic ignored "-Wstringop-truncation"
-#endif
-#include <libfccp/csv.h>  // Uses <limits> without including it.
-#pragma GCC diagnostic pop
-
 #include "base/errors.h"
+#include "base/table_reader.h"
 #include "bench/latency_windows.h"
 #include "slotlog/types.h"
 
 namespace slotlog::bench {
 namespace {
 
-using CsvReader = io::CSVReader<4, io::trim_chars<' ', '\t'>, io::double_quote_escape<',', '"'>,
-                                io::throw_on_overflow, io::empty_line_comment>;
+using Fields = std::vector<std::string>;
 // By firm and partition.
 using ArrivalsByFirm = std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<Arrival>>;
-
-constexpr std::string_view kExpectedFormat =
-    "Expected comma-separated UTF-8 lines that end in LF or CRLF, and the header "
-    "offset_ns,firm_id,payload_size";
 
 class TraceSource final : public ArrivalSource {
  public:
@@ -51,68 +38,57 @@ class TraceSource final : public ArrivalSource {
   std::size_t next_index_ = 0;
 };
 
-// The library's own integer parser reads an empty field as 0.
-std::uint64_t parse_field(const CsvReader& reader, std::string_view column, std::string_view text,
-                          std::uint64_t minimum, std::uint64_t maximum) {
+std::uint64_t parse_field(std::string_view column, std::string_view text, std::uint64_t minimum,
+                          std::uint64_t maximum) {
   std::uint64_t value = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
   // A column of floating-point numbers is written with ".0". "1.000" may mean a thousand.
   const std::string_view rest(end, text.end());
   const bool is_integer = error == std::errc() && (rest.empty() || rest == ".0");
   if (!is_integer || value < minimum || value > maximum) {
-    throw InputError(fmt::format(
-        "trace {}, line {}: {} is \"{}\"; expected an integer from {} to {}",
-        reader.get_truncated_file_name(), reader.get_file_line(), column, text, minimum, maximum));
+    throw InputError(fmt::format("{} is \"{}\"; expected an integer from {} to {}", column, text,
+                                 minimum, maximum));
   }
   return value;
 }
 
-// Shows a wrong separator, line ending, encoding or title, which the missing column does not.
-std::string quote_first_line(const std::filesystem::path& path) {
-  constexpr std::size_t kMaxQuotedSize = 80;
-  std::string line;
-  if (std::filesystem::is_regular_file(path)) std::getline(std::ifstream(path), line);
-  return fmt::format("{:?}", line.substr(0, kMaxQuotedSize));
-}
-
 // A number is normalized as in the other columns, so 7 and 7.0 are one key.
-std::string_view parse_routing_key(const CsvReader& reader, std::string_view text) {
-  if (text.empty()) {
-    throw InputError(fmt::format("trace {}, line {}: symbol_id is empty; expected a routing key",
-                                 reader.get_truncated_file_name(), reader.get_file_line()));
-  }
+std::string_view parse_routing_key(std::string_view text) {
+  if (text.empty()) throw InputError("symbol_id is empty; expected a routing key");
   const std::size_t digit_count = std::min(text.find_first_not_of("0123456789"), text.size());
   return text.substr(digit_count) == ".0" ? text.substr(0, digit_count) : text;
 }
 
-ArrivalsByFirm read_rows(const std::filesystem::path& path, Duration duration,
-                         const RoutingMap& routes) {
-  CsvReader reader(path.string());
-  reader.read_header(io::ignore_extra_column | io::ignore_missing_column, "offset_ns", "firm_id",
-                     "payload_size", "symbol_id");
-  for (const char* column : {"offset_ns", "firm_id", "payload_size"}) {
-    if (reader.has_column(column)) continue;
-    throw InputError(fmt::format(
-        R"(trace: Missing column "{}" in header of file "{}". Its first line is {}. {})", column,
-        path.string(), quote_first_line(path), kExpectedFormat));
-  }
+ArrivalsByFirm read_rows(TableReader& reader, Duration duration, const RoutingMap& routes) {
+  Fields header;
+  if (!reader.read_row(header)) throw InputError("the file has no header");
+  const auto find_column = [&](std::string_view name) -> std::size_t {
+    if (std::ranges::count(header, name) == 1) return std::ranges::find(header, name) - header.begin();
+    throw InputError(
+        fmt::format("the first line is {}; expected a header with one column {}", reader.quote_line(), name));
+  };
+  const std::size_t offset_column = find_column("offset_ns");
+  const std::size_t firm_column = find_column("firm_id");
+  const std::size_t size_column = find_column("payload_size");
   const bool needs_keys = routes != RoutingMap();
-  if (needs_keys && !reader.has_column("symbol_id")) {
-    throw InputError(fmt::format(
-        "trace {} has no column symbol_id, which selects each order's partition", path.string()));
+  if (needs_keys && std::ranges::count(header, "symbol_id") == 0) {
+    throw InputError("the header has no column symbol_id, which selects each order's partition");
   }
+  const std::size_t symbol_column = needs_keys ? find_column("symbol_id") : 0;
   ArrivalsByFirm arrivals;
-  for (char *offset_text{}, *firm_text{}, *size_text{}, *symbol_text{};
-       reader.read_row(offset_text, firm_text, size_text, symbol_text);) {
-    if (*offset_text == '\0' && *firm_text == '\0' && *size_text == '\0') continue;
+  for (Fields row; reader.read_row(row);) {
+    if (row.size() != header.size()) {
+      throw InputError(fmt::format("there are {} fields, expected {}", row.size(), header.size()));
+    }
+    if (row[offset_column].empty() && row[firm_column].empty() && row[size_column].empty()) continue;
     const Duration offset(
-        parse_field(reader, "offset_ns", offset_text, 0, kMaxWorkloadDuration.count() - 1));
+        parse_field("offset_ns", row[offset_column], 0, kMaxWorkloadDuration.count() - 1));
     const auto firm = static_cast<std::uint32_t>(
-        parse_field(reader, "firm_id", firm_text, 0, std::numeric_limits<std::int32_t>::max()));
-    const auto size = static_cast<std::uint32_t>(
-        parse_field(reader, "payload_size", size_text, 1, kMaxOrderSize));
+        parse_field("firm_id", row[firm_column], 0, std::numeric_limits<std::int32_t>::max()));
+    const auto size =
+        static_cast<std::uint32_t>(parse_field("payload_size", row[size_column], 1, kMaxOrderSize));
     const std::uint32_t partition =
-        needs_keys ? routes.find_partition(parse_routing_key(reader, symbol_text)) : 0;
+        needs_keys ? routes.find_partition(parse_routing_key(row[symbol_column])) : 0;
     if (offset < duration) arrivals[{firm, partition}].push_back({offset, size});
   }
   return arrivals;
@@ -144,12 +120,11 @@ double compute_mean_size(const ArrivalsByFirm& arrivals_by_firm) {
 Workload load_trace(const std::filesystem::path& path, Duration duration,
                     const RoutingMap& routes) {
   ArrivalsByFirm arrivals_by_firm;
+  TableReader reader(path);
   try {
-    arrivals_by_firm = read_rows(path, duration, routes);
-  } catch (const io::error::can_not_open_file& error) {
-    throw InputError(fmt::format("trace: {}", error.what()));
-  } catch (const io::error::base& error) {
-    throw InputError(fmt::format("trace: {} {}", error.what(), kExpectedFormat));
+    arrivals_by_firm = read_rows(reader, duration, routes);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("trace {}: {}", reader.describe_position(), error.what()));
   }
   if (arrivals_by_firm.empty()) {
     throw InputError(fmt::format("trace {} has no orders to replay", path.string()));

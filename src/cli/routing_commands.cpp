@@ -3,13 +3,12 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim.hpp>
-#include <fstream>
 #include <regex>
 
 #include "admin/key_moves.h"
 #include "base/errors.h"
 #include "base/hex.h"
-#include "base/text_encoding.h"
+#include "base/table_reader.h"
 #include "cli/command.h"
 #include "cli/standard_output.h"
 #include "client/route_fetcher.h"
@@ -65,31 +64,27 @@ void add_move(protocol::RouteTable& moves, std::string_view key, std::uint32_t p
 // Accepts what spreadsheets save: a header, quotes, any line ending, and empty rows and columns.
 protocol::RouteTable read_moves(const std::filesystem::path& path, bool is_hex) {
   constexpr std::size_t kMaxLineSize = 8 * kMaxRoutingKeySize;
-  std::ifstream file(path);
-  if (!file || is_directory(path)) throw InputError(fmt::format("cannot open {}", path.string()));
-  const std::string text(std::istreambuf_iterator<char>{file}, {});
   const std::regex row(
       R"re((?:"((?:[^"]|"")*)"|([^",;\t]*?))\s*[,;\t]\s*("?)([0-9]{1,9}|partition)\3[\s,;]*)re",
       std::regex::icase);
   protocol::RouteTable moves;
-  std::size_t line_number = 0;
-  for (std::string& line : split_table_lines(text, path.string())) try {
-      ++line_number;
-      boost::trim(line);
-      if (line.empty()) continue;
+  TableReader reader(path);
+  try {
+    while (const std::optional<std::string_view> text = reader.read_line()) {
+      const std::string line = boost::trim_copy(std::string(*text));
       std::smatch match;
       const bool is_row = line.size() <= kMaxLineSize && std::regex_match(line, match, row);
       const bool is_header = is_row && boost::iequals(match.str(4), "partition");
       if (!is_row || (is_header && !moves.empty())) {
-        throw InputError(
-            fmt::format("found {:?}, expected KEY,PARTITION", line.substr(0, kMaxLineSize)));
+        throw InputError(fmt::format("found {}, expected KEY,PARTITION", reader.quote_line()));
       }
       if (is_header) continue;
       const std::string key = boost::replace_all_copy(match.str(1), "\"\"", "\"") + match.str(2);
       add_move(moves, parse_key(key, is_hex), std::stoi(match.str(4)));
-    } catch (const InputError& error) {
-      throw InputError(fmt::format("{}, line {}: {}", path.string(), line_number, error.what()));
     }
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}: {}", reader.describe_position(), error.what()));
+  }
   if (moves.empty()) throw InputError(fmt::format("{} has no line KEY,PARTITION", path.string()));
   return moves;
 }

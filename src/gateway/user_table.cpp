@@ -3,19 +3,16 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
-#include <boost/algorithm/string/trim.hpp>
-#include <boost/tokenizer.hpp>
 #include <charconv>
 #include <set>
 
 #include "base/errors.h"
-#include "base/text_encoding.h"
+#include "base/table_reader.h"
 #include "config/layout.h"
 #include "gateway/gateway_key.h"
 #include "gateway/market_users.h"
 #include "gateway/source_networks.h"
 #include "gateway/user_commands.h"
-#include "gateway/user_import.h"
 #include "gateway/user_name.h"
 
 namespace slotlog::gateway {
@@ -24,33 +21,18 @@ namespace {
 using namespace protocol;
 using Fields = std::vector<std::string>;
 
-Fields split_line(const std::string& line, char separator) {
-  using Separator = boost::escaped_list_separator<char>;
-  Fields fields;
-  for (const std::string& field :
-       boost::tokenizer<Separator>(line, Separator("", {separator}, "\""))) {
-    fields.push_back(boost::trim_copy(field));
-  }
-  return fields;
-}
-
-// A spreadsheet's locale selects it.
-char find_separator(const std::string& header_line) {
-  const std::size_t position = header_line.find_first_of(",;\t");
-  return position == std::string::npos ? ',' : header_line[position];
-}
-
-Fields parse_header(const std::string& line) {
-  Fields header = split_line(boost::to_lower_copy(line), find_separator(line));
+Fields read_header(TableReader& reader) {
+  Fields header;
+  if (!reader.read_row(header)) throw InputError("the file has no header");
+  for (std::string& column : header) boost::to_lower(column);
   std::multiset<std::string> columns(header.begin(), header.end());
   columns.erase("");
   if (columns.erase("name") != 1 || columns.erase("firm") != 1 || columns.erase("session") > 1 ||
       columns.erase("allow") > 1 || !columns.empty()) {
-    constexpr std::size_t kMaxQuotedSize = 200;
     throw InputError(
         fmt::format("expected a header with the columns name and firm, optionally session and "
-                    "allow, and no other; found {:?}",
-                    line.substr(0, kMaxQuotedSize)));
+                    "allow, and no other; found {}",
+                    reader.quote_line()));
   }
   return header;
 }
@@ -153,21 +135,14 @@ class ImportPlan {
 };
 
 std::vector<GatewayUserChange> plan_import(admin::MarketClient& market,
-                                           const std::filesystem::path& path,
-                                           const std::string& text) {
-  std::vector<std::string> lines = split_table_lines(text, path.string());
-  if (lines.empty()) lines.emplace_back();
+                                           const std::filesystem::path& path) {
   ImportPlan plan(market);
-  std::size_t line_number = 1;
+  TableReader reader(path);
   try {
-    const Fields header = parse_header(lines.front());
-    const char separator = find_separator(lines.front());
-    for (++line_number; line_number <= lines.size(); ++line_number) {
-      const std::string& line = lines[line_number - 1];
-      if (!line.empty()) plan.add_user(parse_user(header, split_line(line, separator)));
-    }
+    const Fields header = read_header(reader);
+    for (Fields fields; reader.read_row(fields);) plan.add_user(parse_user(header, fields));
   } catch (const InputError& error) {
-    throw InputError(fmt::format("{}, line {}: {}", path.string(), line_number, error.what()));
+    throw InputError(fmt::format("{}: {}", reader.describe_position(), error.what()));
   }
   return plan.changes;
 }
@@ -177,15 +152,8 @@ std::vector<GatewayUserChange> plan_import(admin::MarketClient& market,
 void import_user_table(
     admin::MarketClient& market, const std::filesystem::path& path,
     const std::function<void(const std::string&, const std::string&)>& report_password) {
-  // Read once, because it may be a pipe.
-  std::string text;
-  try {
-    text = read_text(path);
-  } catch (const InputError& error) {
-    throw InputError(fmt::format("{}: {}", path.string(), error.what()));
-  }
   std::optional<crypto::PublicKey> key;
-  for (GatewayUserChange change : plan_import(market, path, text)) {
+  for (GatewayUserChange change : plan_import(market, path)) {
     // A user that an earlier run has logged in some partition keeps its password.
     if (change.password_hash == crypto::SealedPasswordHash{}) {
       if (!key) key = market.collect_results(provide_gateway_key).front();

@@ -94,6 +94,9 @@ TEST(PoissonWorkload, PartitionsByLane) {
 TEST(Trace, AcceptsFilesAsPeopleSaveThem) {
   for (const std::string_view text : {
            "offset_ns,firm_id,payload_size\n0,3,64\n900,3,4096\n",
+           "offset_ns,firm_id,payload_size\r0,3,64\r900,3,4096\r",
+           "offset_ns;firm_id;payload_size\n0;3;64\n900;3;4096\n",
+           "offset_ns\tfirm_id\tpayload_size\tnote\n0\t3\t64\t\n900\t3\t4096\t\"\"\"\t\"\n",
            "offset_ns,firm_id,payload_size\n0.0,3,64\n900.0,3,4096.0\n",
            "\xEF\xBB\xBFoffset_ns,firm_id,payload_size\r\n0,3,64\r\n900,3,4096",
            "\n offset_ns , firm_id,\tpayload_size\n\n 0, 3, 64 \n  \n900,3,4096\n,,\n",
@@ -114,11 +117,13 @@ TEST(Trace, NamesTheCauseOfAnError) {
   for (const auto& [text, message] : std::vector<std::pair<std::string, std::string>>{
            {"", "header"},
            {header, "no orders"},
-           {"offset_ns;firm_id;payload_size\n0;0;1\n", "comma-separated"},
+           {"offset_ns|firm_id|payload_size\n0|0|1\n", "one column offset_ns"},
+           {"firm_id," + header, "one column firm_id"},
+           {std::string("o\0f\0f\0", 6), "UTF-16"},
+           {header + "0,\"0,1\n", "line 2: a quote"},
            {"Offset_ns,Firm_id,Payload_size\n", "first line is \"Offset_ns,Firm_id,Payload_size\""},
-           {"offset_ns,firm_id,payload_size\r0,0,1\r", R"(payload_size\r0,0,1\r")"},
            {header + "1.000,0,64\n", "offset_ns is \"1.000\""},
-           {header + "0,0\n", "Too few columns in line 2"},
+           {header + "0,0\n", "line 2: there are 2 fields, expected 3"},
            {header + "0,0,0\n", "line 2: payload_size is \"0\""},
            {header + "0,0,4097\n", "from 1 to 4096"},
            {header + "0,,64\n", "firm_id is \"\""},
