@@ -10,7 +10,45 @@
 namespace slotlog::admin {
 namespace {
 
-constexpr int kMaxJsonDepth = 8;
+// Refuses a document that would be slow or unsafe to handle. Copying and printing one are recursive,
+// and Json searches all keys of an object for each new one.
+class ShapeCheck final : public Json::json_sax_t {
+ public:
+  bool start_object(std::size_t /*size*/) override { return open_container(); }
+  bool start_array(std::size_t /*size*/) override { return open_container(); }
+  bool end_object() override { return close_container(); }
+  bool end_array() override { return close_container(); }
+  bool key(string_t& /*key*/) override { return ++key_counts_.back() <= kMaxKeyCount; }
+
+  bool null() override { return true; }
+  bool boolean(bool /*value*/) override { return true; }
+  bool number_integer(number_integer_t /*value*/) override { return true; }
+  bool number_unsigned(number_unsigned_t /*value*/) override { return true; }
+  bool number_float(number_float_t /*value*/, const string_t& /*text*/) override { return true; }
+  bool string(string_t& /*value*/) override { return true; }
+  bool binary(binary_t& /*value*/) override { return true; }
+  bool parse_error(std::size_t /*position*/, const std::string& /*token*/,
+                   const Json::exception& /*error*/) override {
+    return false;
+  }
+
+ private:
+  static constexpr std::size_t kMaxDepth = 8;
+  // A replica lists at most this many sources of refusals.
+  static constexpr std::size_t kMaxKeyCount = 1024;
+
+  bool open_container() {
+    key_counts_.push_back(0);
+    return key_counts_.size() <= kMaxDepth;
+  }
+  bool close_container() {
+    key_counts_.pop_back();
+    return true;
+  }
+
+  // Of the open containers.
+  std::vector<std::size_t> key_counts_;
+};
 
 // Whether `replica` is a member of a view that can commit.
 bool can_commit(const Json& replica, bool has_memnode_quorum) {
@@ -130,11 +168,9 @@ Json make_unreachable_status(std::uint32_t id, const std::string& reason) {
 }
 
 Json parse_node_status(std::uint32_t id, std::string_view text) {
-  // Copying and printing a document are recursive.
-  const auto limit_depth = [](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
-    return depth < kMaxJsonDepth;
-  };
-  const Json answer = Json::parse(text, limit_depth, /*allow_exceptions=*/false);
+  // A parser's callback would take quadratic time for an array of objects.
+  ShapeCheck check;
+  const Json answer = Json::sax_parse(text, &check) ? Json::parse(text) : Json();
   if (!answer.is_object()) return make_unreachable_status(id, "the node's answer is malformed");
   Json status{{"id", id}, {"reachable", true}};
   for (const auto& [key, value] : answer.items()) status.emplace(key, Json(value));

@@ -61,10 +61,16 @@ void check_memnodes(const Json& status, Messages& messages) {
   }
 }
 
+// A correct node's lists are shorter.
+std::vector<Json> list_first_items(const Json& list) {
+  constexpr std::size_t kMaxItemCount = 8;
+  return {list.begin(), std::next(list.begin(), static_cast<std::ptrdiff_t>(std::min(list.size(), kMaxItemCount)))};
+}
+
 // A full view uses neither the links to the memory nodes nor those that fetch batches.
 void check_links(const Json& status, Messages& messages) {
   for (const Node& replica : list_reachable(status, {"replica"})) {
-    for (const Json& peer : replica.get_field("missing_links")) {
+    for (const Json& peer : list_first_items(replica.get_field("missing_links"))) {
       messages.push_back(fmt::format("{} has no link to {}", replica.name, format_value(peer)));
     }
   }
@@ -112,6 +118,9 @@ void check_history(const Json& status, Messages& messages) {
     if (replica.get_field("backfilling") == true) {
       messages.push_back(fmt::format("{} is fetching the retained entries before index {}",
                                      replica.name, get_number(*replica.entry, "first_index")));
+      if (const Json source = replica.get_field("backfill_source"); source.is_string()) {
+        messages.back() += fmt::format(", which only {} offers", format_value(source));
+      }
     }
   }
   for (const Json& engine : status.at("engines")) {
@@ -125,7 +134,10 @@ void check_history(const Json& status, Messages& messages) {
 
 void check_files(const Json& status, Messages& messages) {
   for (const Node& node : list_reachable(status, {"replica", "memnode"})) {
-    for (const Json& path : node.get_field("lost_paths")) {
+    if (node.get_field("files_stalled") == true) {
+      messages.push_back(fmt::format("a volume with files of {} does not answer", node.name));
+    }
+    for (const Json& path : list_first_items(node.get_field("lost_paths"))) {
       messages.push_back(
           fmt::format("{} was removed or replaced while {} ran", format_value(path), node.name));
     }

@@ -7,6 +7,7 @@
 #include "base/heap.h"
 #include "base/shutdown_signal.h"
 #include "config/key_file.h"
+#include "config/link_setup.h"
 #include "config/storage_options.h"
 #include "replica/fencing.h"
 #include "replica/lane/lane_stage.h"
@@ -50,7 +51,7 @@ struct ProcessState {
   std::optional<Epoch> epoch;
   // The previous Replica stopped to install a checkpoint.
   bool has_installed = false;
-  // Set from the stop of one Replica until the next one listens.
+  // Set while no Replica listens, from the first one's lock on.
   std::optional<InterimStatus> interim_status;
   std::optional<membership::Agent> agent;
 };
@@ -108,6 +109,8 @@ class Replica {
   [[nodiscard]] bool is_starting() const;
   OrderingStage::Options make_ordering_options(const Extensions& extensions,
                                                const ProcessState& process);
+  // While `storage_` reads the files. Its lock has shown that no other process has the endpoints.
+  void start_interim_status();
   // Ends the InterimStatus, and returns the credentials of this Replica's listener.
   link::Credentials take_over_endpoints();
   // `reason` is the replica's status while its threads, and then its files, wait for the disk.
@@ -157,7 +160,7 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Thread
       config_(&config),
       interim_status_(&process.interim_status),
       secret_key_(config::load_secret_key(config, {link::Role::kReplica, get_value(id)})),
-      storage_(replica::make_storage_options(config, id, process)),
+      storage_(replica::make_storage_options(config, id, process), [this] { start_interim_status(); }),
       shared_status_(config.get_firm_capacity(), [this] { return storage_.is_disk_full(); }),
       threads_(config.settings.lane_count, thread_plan, config.settings.idle_mode),
       channels_(id, config.get_firm_capacity(), threads_.get_pollers()),
@@ -247,6 +250,14 @@ bool Replica::run_until_stopped() {
 std::optional<Epoch> Replica::stop_and_get_epoch() {
   stop_threads(kCapacityReason);
   return storage_.get_begun_epoch();
+}
+
+void Replica::start_interim_status() {
+  if (interim_status_->has_value()) return;
+  interim_status_->emplace(
+      *config_, config::make_credentials(*config_, {link::Role::kReplica, get_value(id_)}, secret_key_),
+      std::make_shared<const protocol::Registry>(),
+      format_minimal_status(consensus::Membership::kNonMember, std::nullopt, "reading its files"));
 }
 
 link::Credentials Replica::take_over_endpoints() {

@@ -21,12 +21,14 @@ namespace {
 constexpr Duration kFlushInterval = std::chrono::milliseconds(5);
 constexpr Duration kDiskRetryInterval = std::chrono::milliseconds(100);
 
-File lock_data_directory(const Options& options) {
+File lock_data_directory(const Options& options, const std::function<void()>& on_locked) {
   if (options.buffer_bytes < kMinBufferBytes) {
     throw InputError(fmt::format("write_ahead_buffer_bytes is {}, below the minimum of {}",
                                  options.buffer_bytes, kMinBufferBytes));
   }
-  return acquire_replica_lock(options);
+  File lock = acquire_replica_lock(options);
+  if (on_locked) on_locked();
+  return lock;
 }
 
 // Once a backfill has lowered the log's start, only this explains a log that is ahead of the
@@ -62,9 +64,9 @@ Inspection open_replica_files(const Options& options, SegmentCatalog& catalog) {
 
 class ReplicaStorage::Components {
  public:
-  explicit Components(Options storage_options)
+  Components(Options storage_options, const std::function<void()>& on_locked)
       : options(std::move(storage_options)),
-        lock(lock_data_directory(options)),
+        lock(lock_data_directory(options, on_locked)),
         links(options, catalog, select_log(options)),
         catalog(options.data_directory),
         files(open_replica_files(options, catalog)),
@@ -174,14 +176,14 @@ class ReplicaStorage::Components {
   std::string disk_error;
 };
 
-ReplicaStorage::ReplicaStorage(Options options)
-    : components_(std::make_unique<Components>(options)) {
+ReplicaStorage::ReplicaStorage(Options options, const std::function<void()>& on_locked)
+    : components_(std::make_unique<Components>(options, on_locked)) {
   const RegionLayout& regions = components_->files.buffer->get_memory().get_header().regions;
   if (options.is_buffer_on_disk || regions.lane_count >= options.lane_count) return;
   // A buffer that outlived its process lacks a region for some lane, so it is replaced.
   shut_down();
   components_.reset();
-  components_ = std::make_unique<Components>(std::move(options));
+  components_ = std::make_unique<Components>(std::move(options), on_locked);
 }
 
 ReplicaStorage::~ReplicaStorage() = default;
@@ -319,7 +321,8 @@ StorageStatus ReplicaStorage::get_status() const {
           .retention = components_->trimmer.get_status(),
           .has_obsolete_mark = components_->store.has_obsolete_mark(),
           .certified_index = components_->tables.get_certified_index(),
-          .is_backfilling = is_backfilling()};
+          .is_backfilling = is_backfilling(),
+          .backfill_source = components_->backfiller.find_only_source()};
 }
 
 bool ReplicaStorage::restore_buffer_file(const std::function<void()>& stop_writers) {

@@ -32,6 +32,8 @@ struct StorageStatus {
   protocol::LogIndex certified_index{};
   // See ReplicaStorage::is_backfilling().
   bool is_backfilling = false;
+  // The peer that alone offers the entries of that backfill.
+  std::optional<protocol::ReplicaId> backfill_source;
 };
 
 // Everything that one replica stores. It starts no thread: each group of calls below belongs to
@@ -40,7 +42,8 @@ class ReplicaStorage {
  public:
   // Takes the lock, allocates the buffer, repairs a torn segment and replays the log from the
   // latest checkpoint. Throws if another copy runs, space is short, or the files are another's.
-  explicit ReplicaStorage(Options options);
+  // `on_locked` precedes the first read, and may be called again.
+  explicit ReplicaStorage(Options options, const std::function<void()>& on_locked = {});
   // Without shut_down(), this leaves the files as `kill -9` does.
   ~ReplicaStorage();
 

@@ -14,6 +14,9 @@ namespace {
 using Json = nlohmann::ordered_json;
 using Source = SourceCounts::value_type;
 
+// Of one table. Json takes quadratic time for an object's keys, and `status` refuses more.
+constexpr std::size_t kMaxSourceCount = 1024;
+
 // Nodes first, then the firms with the most counts that prove a fault, then the highest totals.
 auto get_priority(const Source* source) {
   std::uint64_t fault_count = 0;
@@ -218,6 +221,7 @@ Json make_gateways_json(const std::vector<GatewaySummary>& gateways) {
 
 Json make_health_json(const StatusReport& report) {
   const HealthReport& health = report.health;
+  const std::optional<protocol::ReplicaId>& source = report.storage.backfill_source;
   Json missing_links = Json::array();
   for (const link::PeerIdentity& node : health.missing_links) {
     missing_links.push_back(link::format_identity(node));
@@ -225,24 +229,26 @@ Json make_health_json(const StatusReport& report) {
   return {{"settings", health.shared_settings},
           {"missing_links", missing_links},
           {"memnodes_up", report.core.is_memnode_answering.values},
-          {"lost_paths", health.lost_paths},
+          {"lost_paths", health.files.lost_paths},
+          {"files_stalled", health.files.is_stalled},
           {"clock_skewed",
            std::ranges::any_of(report.core.clock.is_peer_skewed.values, std::identity{})},
           {"disk_stalled", health.is_disk_stalled},
           {"backfilling", report.storage.is_backfilling},
+          {"backfill_source", source ? Json(fmt::format("replica-{}", get_value(*source))) : Json()},
           {"session_count", health.active_slot_count},
           {"session_bitmaps", health.active_slots.encode_texts()}};
 }
 
 }  // namespace
 
-std::string format_minimal_status(consensus::Membership membership, storage::DiskLevel disk_level,
+std::string format_minimal_status(consensus::Membership membership, std::optional<storage::DiskLevel> disk_level,
                                   std::string_view reason, bool lacks_certified_batches) {
   Json json{{"state", get_membership_name(membership)},
             {"minimal", true},
             {"live", false},
             {"reason", reason},
-            {"disk_level", get_disk_level_name(disk_level)}};
+            {"disk_level", disk_level ? Json(get_disk_level_name(*disk_level)) : Json()}};
   if (lacks_certified_batches) json["lacks_certified_batches"] = true;
   return json.dump();
 }
@@ -268,7 +274,7 @@ std::string format_status_json(const StatusReport& report, std::size_t max_size)
   }
   if (!report.gateways.empty()) json["gateways"] = make_gateways_json(report.gateways);
   if (report.engine) json["engine"] = make_engine_json(*report.engine);
-  for (std::size_t limit = source_count;; limit /= 2) {
+  for (std::size_t limit = std::min(source_count, kMaxSourceCount);; limit /= 2) {
     std::size_t omitted_count = add_refusals(report, limit, json);
     if (report.engine) omitted_count += add_refusals(*report.engine, limit, json["engine"]);
     json["omitted_source_count"] = omitted_count;

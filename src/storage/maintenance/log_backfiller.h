@@ -33,6 +33,10 @@ class LogBackfiller {
   // Whether the pending range ends at the log's start, which may therefore fall. If a peer has
   // trimmed that range, this ends once the other has let it stall. Thread-safe.
   [[nodiscard]] bool may_lower_start() const { return may_lower_start_; }
+  // The peer that alone has named the pending range. Thread-safe.
+  [[nodiscard]] std::optional<protocol::ReplicaId> find_only_source() const {
+    return only_source_.load();
+  }
   // Whether it is extending the log's start and has advanced recently.
   [[nodiscard]] bool is_advancing(MonotonicTime now) const;
 
@@ -71,6 +75,7 @@ class LogBackfiller {
   protocol::LogTip range_end_ = log_start_;
   std::atomic<bool> is_pending_ = log_start_ != protocol::LogTip{};
   std::atomic<bool> may_lower_start_ = is_pending_.load();
+  std::atomic<std::optional<protocol::ReplicaId>> only_source_;
   // The latest end of a range that a peer has reported as trimmed.
   std::optional<protocol::LogTip> trimmed_end_;
   // The trimmer's limit at the latest restart_for_new_limit().

@@ -7,6 +7,7 @@
 //   SLOTLOG_KILL_AT_WRITE     SIGKILL precedes pwrite.
 //   SLOTLOG_KILL_AT_SYNC      SIGKILL precedes a sync.
 //   SLOTLOG_BLOCKED_SYNCS     A sync blocks while SLOTLOG_BLOCK_FILE exists.
+//   SLOTLOG_BLOCKED_STATS     The same for stat.
 //   SLOTLOG_FAILED_WRITES     pwrite fails with EIO while SLOTLOG_BLOCK_FILE exists.
 //   SLOTLOG_FAILED_LINKS      link fails with EPERM, as on a file system without hard links.
 //   SLOTLOG_NO_RENAME_FLAGS   If set, renameat2 with a flag fails with EINVAL, as on NFS.
@@ -115,6 +116,15 @@ extern "C" int renameat2(int source_directory, const char* source, int target_di
   }
   return static_cast<int>(
       syscall(SYS_renameat2, source_directory, source, target_directory, target, flags));
+}
+
+extern "C" int stat(const char* path, struct stat* status) noexcept {
+  const char* pattern = secure_getenv("SLOTLOG_BLOCKED_STATS");
+  const char* block_path = secure_getenv("SLOTLOG_BLOCK_FILE");
+  if (pattern != nullptr && block_path != nullptr && fnmatch(pattern, path, 0) == 0) {
+    while (access(block_path, F_OK) == 0) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  return fstatat(AT_FDCWD, path, status, 0);
 }
 
 extern "C" int fsync(int descriptor) {

@@ -1,5 +1,7 @@
 // Two processes of one replica. The twin reaches only the memory nodes. StartChecker applies to
 // both.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace slotlog::simulation {
@@ -378,6 +380,20 @@ TEST_P(OverlappingStarts, NodeThatALiarRaisedAnswersTheSuccessor) {
     get_original().kill_process();
     EXPECT_TRUE(starts_intact(get_original()));
   }
+}
+
+// Expected to fail: the blank node copies the liar's epoch, and two nodes with a higher epoch are
+// all that a replacement by another process shows.
+TEST_P(OverlappingStarts, BlankNodeThatCopiesALiarsEpochDoesNotSupersedeTheSuccessor) {
+  prepare_cluster(/*has_peers=*/true);
+  for (int count = 0; count < 8; ++count) raise_epoch(0, kMaxEpochRaise);
+  cluster_->memnodes[0].kill_process();
+  ASSERT_TRUE(starts_intact(get_original()));
+  wait_for_full_view();
+  cluster_->memnodes[0].start_process();
+  erase_memnode(1);
+  cluster_->run_for(8s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_superseded(get_original())), "is_superseded");
 }
 
 TEST_P(OverlappingStarts, NodeThatTheLoserRaisedAnswersTheSurvivor) {

@@ -1,6 +1,6 @@
 #include "admin/cluster_status.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 namespace slotlog::admin {
 namespace {
@@ -63,6 +63,27 @@ TEST(ClusterStatus, TreatsAMalformedAnswerAsUnreachable) {
   for (const char* text : {"", "[1]", "{", "null"}) {
     EXPECT_EQ(parse_node_status(0, text)["reachable"], false);
   }
+}
+
+TEST(ClusterStatus, RefusesAnObjectWithTooManyKeys) {
+  Json answer;
+  for (int key = 0; key < 1024; ++key) answer["refused_slots"][std::to_string(key)] = 0;
+  EXPECT_EQ(parse_node_status(0, answer.dump())["reachable"], true);
+  answer["refused_slots"]["surplus"] = 0;
+  EXPECT_EQ(parse_node_status(0, answer.dump())["reachable"], false);
+}
+
+TEST(ClusterStatus, LongListsOfALiarGiveFewProblems) {
+  const Json list = std::vector<Json>(20'000, Json::object());
+  const Json replica = parse_node_status(0, Json{{"missing_links", list}, {"lost_paths", list}}.dump());
+  EXPECT_LT(make_cluster_status(Json::array(), Json::array({replica}))["problems"].size(), 30U);
+}
+
+TEST(ClusterStatus, NamesTheOnlySourceOfABackfill) {
+  const Json replica = parse_node_status(
+      0, R"({"backfilling":true,"first_index":7,"backfill_source":"replica-1"})");
+  EXPECT_THAT(make_cluster_status(Json::array(), Json::array({replica}))["problems"].dump(),
+              testing::HasSubstr("before index 7, which only replica-1 offers"));
 }
 
 TEST(ClusterStatus, DropsDeeplyNestedValues) {

@@ -189,6 +189,20 @@ TEST_F(ImportTest, OneEnginesListDoesNotSplitSegmentsThatTheOthersAgreeOn) {
   expect_output_from_only(2);
 }
 
+// Expected to fail: engine 0 cannot wait for engine 1, which may be down, so it follows the only list.
+TEST_F(ImportTest, OneEnginesListDoesNotSplitSegmentsBeforeTheThirdEngineStarts) {
+  Ranges segments;
+  for (std::uint64_t index = 1; index < 300; index += 20) segments.emplace_back(index, index + 19);
+  write_old_directory(2, segments);
+  for (const std::uint32_t replica : {0, 1}) write_old_directory(replica, whole_output_);
+  start_engine(2);
+  start_engine(0);
+  run_until([&] { return ledger_.imported_output != ObjectDigest{}; });
+  start_engine(1);
+  wait_until_all_healthy();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(list_output_indexes(0).size(), 4U), "list_output_indexes");
+}
+
 TEST_F(ImportTest, ABlockThatWasDamagedBeforeTheUpgradeIsReplaced) {
   for (const std::uint32_t replica : {0, 1, 2}) write_old_directory(replica, whole_output_);
   flip_bit(get_output_path(0, 101), 5000);

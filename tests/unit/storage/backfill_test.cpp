@@ -417,6 +417,7 @@ TEST_F(Backfill, EndsIfOnlyAFaultyPeerNamesARange) {
     return batch_number == 0;
   };
   run_backfill();
+  EXPECT_EQ(get_storage().get_status().backfill_source, protocol::ReplicaId{1});
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_storage().is_backfilling()), "is_backfilling");
 }
 
