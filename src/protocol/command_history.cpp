@@ -25,11 +25,11 @@ AdminCommand make_message_command(ByteSpan message, std::string_view id) {
 void CommandHistory::apply_command(const AdminCommand& command, LogIndex index,
                                    std::uint64_t day_number) {
   if (command.action == AdminAction::kCloseDay && command.subject != 0) {
-    closes[day_number] = {index};
+    closes.insert_or_assign(day_number, {index});
   } else if (command.action == AdminAction::kResume && closes.contains(day_number - 1)) {
-    closes[day_number - 1].is_resumed = true;
-  } else if (has_message_id(command)) {
-    messages.emplace(get_message_id(command), EarlierEntry{index, command.key});
+    closes.insert_or_assign(day_number - 1, {closes.at(day_number - 1).index, true});
+  } else if (has_message_id(command) && !messages.contains(get_message_id(command))) {
+    messages.insert_or_assign(get_message_id(command), EarlierEntry{index, command.key});
   }
 }
 

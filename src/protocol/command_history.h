@@ -1,9 +1,6 @@
 #pragma once
 
-#include <boost/container/flat_map.hpp>
-#include <map>
-#include <vector>
-
+#include "base/shared_map.h"
 #include "crypto/digest.h"
 #include "protocol/ids.h"
 #include "slotlog/administration.h"
@@ -52,11 +49,8 @@ struct CommandHistory {
   bool operator==(const CommandHistory&) const = default;
 
   // By the number of the closed day.
-  std::map<std::uint64_t, Close> closes;
-  // Contiguous, because the ordering thread copies the registry at each command.
-  boost::container::flat_map<std::uint64_t, EarlierEntry, std::less<>,
-                             std::vector<std::pair<std::uint64_t, EarlierEntry>>>
-      messages;
+  SharedMap<std::uint64_t, Close> closes;
+  SharedMap<std::uint64_t, EarlierEntry> messages;
 };
 
 }  // namespace slotlog::protocol

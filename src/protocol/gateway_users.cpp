@@ -61,31 +61,42 @@ std::optional<std::uint8_t> choose_session_number(const GatewaySessions& session
 void GatewayUsers::apply_change(AdminAction action, const GatewayUserChange& change,
                                 LogIndex index) {
   const GatewayUser previous = get_user(change.name);
+  const auto set_session = [this](FirmId firm, std::uint8_t number, const GatewaySession& session) {
+    GatewaySessions firm_sessions = get_sessions(firm);
+    firm_sessions[number] = session;
+    sessions.insert_or_assign(firm, firm_sessions);
+  };
   const auto release_session = [&] {
     if (!previous.is_active || !previous.access.can_trade()) return;
-    sessions[previous.firm][previous.session_number].is_assigned = false;
+    const GatewaySession session = get_sessions(previous.firm)[previous.session_number];
+    set_session(previous.firm, previous.session_number, {session.last_user, false});
   };
   const SourceNetworks& networks = change.sets_networks ? change.networks : previous.networks;
+  GatewayUser user = previous;
   if (action == AdminAction::kSetGatewayUser && !change.sets_account) {
-    if (previous.is_active) users[change.name].networks = networks;
+    if (previous.is_active) user.networks = networks;
   } else if (action == AdminAction::kSetGatewayUser) {
     const auto number = choose_session_number(get_sessions(change.firm), change);
     if (!number || (change.is_import && users.contains(change.name))) return;
     release_session();
-    if (change.access.can_trade()) sessions[change.firm][*number] = {change.name, true};
-    users[change.name] = {change.firm,          *number,  true,
-                          change.password_hash, networks, change.access};
+    if (change.access.can_trade()) set_session(change.firm, *number, {change.name, true});
+    user = {change.firm, *number, true, change.password_hash, networks, change.access};
   } else if (change.is_import) {
-    GatewaySession& session = sessions[change.firm][change.session_number];
-    if (session == GatewaySession{}) session.last_user = change.name;
+    if (get_sessions(change.firm)[change.session_number] == GatewaySession{}) {
+      set_session(change.firm, change.session_number, {change.name, false});
+    }
   } else if (previous.is_active) {
     release_session();
-    users[change.name].is_active = false;
-    users[change.name].networks = {};
+    user.is_active = false;
+    user.networks = {};
   }
+  if (user != previous) users.insert_or_assign(change.name, user);
   if (change.disconnects && users.contains(change.name)) {
-    std::erase_if(disconnections, [&](const auto& entry) { return entry.second == change.name; });
-    disconnections[index] = change.name;
+    const auto earlier =
+        std::find_if(disconnections.begin(), disconnections.end(),
+                     [&](const auto& entry) { return entry.second == change.name; });
+    if (earlier != disconnections.end()) disconnections.erase(earlier->first);
+    disconnections.insert_or_assign(index, change.name);
   }
 }
 

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <boost/container/flat_map.hpp>
-#include <map>
 #include <optional>
 #include <set>
 #include <vector>
 
+#include "base/shared_map.h"
 #include "crypto/password_hash.h"
 #include "protocol/ids.h"
 #include "slotlog/administration.h"
@@ -138,15 +137,10 @@ std::optional<std::uint8_t> choose_session_number(const GatewaySessions& session
 
 // No two active users that can trade have the same firm and session number.
 struct GatewayUsers {
-  // Contiguous, because the ordering thread copies the registry at each command.
-  template <class Key, class Value>
-  using FlatMap =
-      boost::container::flat_map<Key, Value, std::less<>, std::vector<std::pair<Key, Value>>>;
-
-  FlatMap<GatewayUserName, GatewayUser> users;
-  FlatMap<FirmId, GatewaySessions> sessions;
+  SharedMap<GatewayUserName, GatewayUser> users;
+  SharedMap<FirmId, GatewaySessions> sessions;
   // Each user's latest one.
-  std::map<LogIndex, GatewayUserName> disconnections;
+  SharedMap<LogIndex, GatewayUserName> disconnections;
 
   // A change that conflicts with an earlier command has no effect.
   void apply_change(AdminAction action, const GatewayUserChange& change, LogIndex index);

@@ -69,6 +69,14 @@ bool decode_part(ByteSpan bytes, Map& map) {
                                       [&](const auto& item) { map.emplace(item.key, item.value); });
 }
 
+template <class Key, class Value>
+bool decode_part(ByteSpan bytes, SharedMap<Key, Value>& map) {
+  std::map<Key, Value> elements(map.begin(), map.end());
+  const bool is_decoded = decode_part(bytes, elements);
+  map = SharedMap(elements);
+  return is_decoded;
+}
+
 template <class Key>
 bool decode_part(ByteSpan bytes, std::set<Key>& set) {
   return visit_list<Key>(bytes, [&](const Key& key) { set.insert(key); });
@@ -206,12 +214,15 @@ void Registry::apply_command(const SignedCommand& signed_command, LogIndex index
   last_command_ = signed_command;
   last_index_ = index;
   const AdminCommand& command = signed_command.command;
-  if (has_firm_subject(command.action))
-    update_firm(firms_[FirmId{command.subject}], command, index);
+  if (has_firm_subject(command.action)) {
+    FirmRecord record = get_firm(FirmId{command.subject});
+    update_firm(record, command, index);
+    firms_.insert_or_assign(FirmId{command.subject}, record);
+  }
   if (const auto owner = find_key_owner(command)) {
     const bool keeps_logged_key =
         owner->role == KeyRole::kGateway && command.subject == kFirstGatewayKey;
-    if (!keeps_logged_key || !keys_.contains(*owner)) keys_[*owner] = command.key;
+    if (!keeps_logged_key || !keys_.contains(*owner)) keys_.insert_or_assign(*owner, command.key);
   }
   if (command.action == AdminAction::kRetireReplicaKey) {
     retired_keys_.insert(command.key);
@@ -246,11 +257,11 @@ void Registry::apply_command(const SignedCommand& signed_command, LogIndex index
 
 // Of two changes with one number, the second has no effect.
 void Registry::apply_change(const MembershipChange& change, bool discards_declaration) {
-  const MembershipChange* previous = changes_.empty() ? nullptr : &changes_.rbegin()->second;
+  const MembershipChange* previous = changes_.empty() ? nullptr : &changes_.back().second;
   if (previous != nullptr && previous->generation < change.generation) previous = nullptr;
   if (!can_follow(change, previous)) return;
-  if (previous == nullptr) changes_.clear();
-  changes_[change.number] = change;
+  if (previous == nullptr) changes_ = {};
+  changes_.insert_or_assign(change.number, change);
   for (const crypto::PublicKey& key : change.retired_keys) {
     if (key != crypto::PublicKey{}) retired_keys_.insert(key);
   }
@@ -267,7 +278,7 @@ void Registry::update_reader_grant(AdminAction action, const GatewayUserChange& 
   const bool sets_user = action == AdminAction::kSetGatewayUser;
   if (change.is_import || (sets_user && !change.sets_account)) return;
   if (const auto reader_id = find_reader_id(change.access); sets_user && reader_id) {
-    reader_grants_[change.name] = {*reader_id, change.firm};
+    reader_grants_.insert_or_assign(change.name, {*reader_id, change.firm});
   } else {
     reader_grants_.erase(change.name);
   }

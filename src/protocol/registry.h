@@ -79,7 +79,8 @@ constexpr bool requires_market_check(const AdminCommand& command, TradingState s
 }
 
 // What the commands of a log prefix have changed. It depends on no configuration: an owner without
-// a key here has the one in cluster.toml.
+// a key here has the one in cluster.toml. The ordering thread copies it at each command, so copies
+// share the large tables.
 class Registry {
  public:
   static std::optional<Registry> decode_registry(ByteSpan bytes);
@@ -146,7 +147,7 @@ class Registry {
   [[nodiscard]] const SignedCommand& get_last_command() const { return last_command_; }
   [[nodiscard]] LogIndex get_last_index() const { return last_index_; }
   [[nodiscard]] FirmRecord get_firm(FirmId firm) const;
-  [[nodiscard]] const std::map<FirmId, FirmRecord>& get_firms() const { return firms_; }
+  [[nodiscard]] const SharedMap<FirmId, FirmRecord>& get_firms() const { return firms_; }
   [[nodiscard]] const crypto::PublicKey* find_key(const KeyOwner& owner) const;
   [[nodiscard]] bool is_retired(const crypto::PublicKey& node_key) const {
     return retired_keys_.contains(node_key);
@@ -166,14 +167,14 @@ class Registry {
   LogIndex last_index_{};
   TradingDay day_;
   std::uint64_t tick_count_ = 0;
-  std::map<FirmId, FirmRecord> firms_;
-  std::map<KeyOwner, crypto::PublicKey> keys_;
+  SharedMap<FirmId, FirmRecord> firms_;
+  SharedMap<KeyOwner, crypto::PublicKey> keys_;
   std::set<crypto::PublicKey> retired_keys_;
   EngineLedger engine_ledger_;
   CommandHistory history_;
   GatewayUsers gateway_users_;
   // Apart from `gateway_users_`, which an engine's registry lacks.
-  std::map<GatewayUserName, ReaderGrant> reader_grants_;
+  SharedMap<GatewayUserName, ReaderGrant> reader_grants_;
   TimeCorrection time_correction_;
   Routes routes_;
   AddedPartition added_partition_;
@@ -181,7 +182,7 @@ class Registry {
   std::uint64_t checked_generation_ = 0;
   std::map<LogIndex, LogIndex> void_output_;
   // Of one generation, by number.
-  std::map<std::uint64_t, MembershipChange> changes_;
+  SharedMap<std::uint64_t, MembershipChange> changes_;
 };
 
 }  // namespace slotlog::protocol

@@ -37,13 +37,24 @@ TEST_F(CommandHistoryTest, CommandsOfEarlierReleasesLeaveItEmpty) {
   EXPECT_EQ(registry_.get_history(), CommandHistory{});
 }
 
+TEST_F(CommandHistoryTest, CommandCopiesOnlyAPartOfTheRegistry) {
+  for (std::size_t id = 1; id <= 2000; ++id) apply_command(make_message(std::to_string(id)));
+  const Registry published = registry_;
+  apply_command(make_message("next"));
+  const auto& messages = registry_.get_history().messages;
+  std::size_t shared_count = 0;
+  for (const auto& [id, entry] : published.get_history().messages) {
+    shared_count += &entry == &messages.at(id) ? 1 : 0;
+  }
+  EXPECT_GT(shared_count, 1800U);
+}
+
 TEST_F(CommandHistoryTest, KeepsEveryMessageIdUpToItsLimit) {
   for (std::size_t id = 1; id <= 1000; ++id) apply_command(make_message(std::to_string(id)));
   EXPECT_EQ(find_index(make_message("1")), 1U);
   EXPECT_EQ(find_index(make_message("1000")), 1000U);
   EXPECT_EQ(find_index(make_message("1001")), 0U);
 
-  // Ascending ids make each insertion an append.
   CommandHistory history;
   for (std::uint32_t id = 1; id <= CommandHistory::kMaxMessageCount; ++id) {
     ASSERT_FALSE(history.is_full());
