@@ -10,8 +10,8 @@
 namespace slotlog::admin {
 namespace {
 
-// Refuses a document that would be slow or unsafe to handle. Copying and printing one are recursive,
-// and Json searches all keys of an object for each new one.
+// Refuses a document that would be slow or unsafe to handle. Copying and printing one are
+// recursive, and Json searches all keys of an object for each new one.
 class ShapeCheck final : public Json::json_sax_t {
  public:
   bool start_object(std::size_t /*size*/) override { return open_container(); }

@@ -64,7 +64,9 @@ void check_memnodes(const Json& status, Messages& messages) {
 // A correct node's lists are shorter.
 std::vector<Json> list_first_items(const Json& list) {
   constexpr std::size_t kMaxItemCount = 8;
-  return {list.begin(), std::next(list.begin(), static_cast<std::ptrdiff_t>(std::min(list.size(), kMaxItemCount)))};
+  return {
+      list.begin(),
+      std::next(list.begin(), static_cast<std::ptrdiff_t>(std::min(list.size(), kMaxItemCount)))};
 }
 
 // A full view uses neither the links to the memory nodes nor those that fetch batches.

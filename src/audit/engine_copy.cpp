@@ -39,7 +39,7 @@ bool has_output(const engine::EngineStore& store, const engine::StoredSnapshot& 
         !is_complete && (mirror == nullptr || !mirror->is_segment_declined(name.first_index, now));
     if (!index ? !is_deleted(name.index)
                : awaits_output || (index->previous != ObjectDigest{} &&
-                                  index->previous != previous && !is_deleted(index->previous))) {
+                                   index->previous != previous && !is_deleted(index->previous))) {
       return false;
     }
     previous = name.index;

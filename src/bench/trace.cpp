@@ -63,9 +63,10 @@ ArrivalsByFirm read_rows(TableReader& reader, Duration duration, const RoutingMa
   Fields header;
   if (!reader.read_row(header)) throw InputError("the file has no header");
   const auto find_column = [&](std::string_view name) -> std::size_t {
-    if (std::ranges::count(header, name) == 1) return std::ranges::find(header, name) - header.begin();
-    throw InputError(
-        fmt::format("the first line is {}; expected a header with one column {}", reader.quote_line(), name));
+    if (std::ranges::count(header, name) == 1)
+      return std::ranges::find(header, name) - header.begin();
+    throw InputError(fmt::format("the first line is {}; expected a header with one column {}",
+                                 reader.quote_line(), name));
   };
   const std::size_t offset_column = find_column("offset_ns");
   const std::size_t firm_column = find_column("firm_id");
@@ -80,7 +81,8 @@ ArrivalsByFirm read_rows(TableReader& reader, Duration duration, const RoutingMa
     if (row.size() != header.size()) {
       throw InputError(fmt::format("there are {} fields, expected {}", row.size(), header.size()));
     }
-    if (row[offset_column].empty() && row[firm_column].empty() && row[size_column].empty()) continue;
+    if (row[offset_column].empty() && row[firm_column].empty() && row[size_column].empty())
+      continue;
     const Duration offset(
         parse_field("offset_ns", row[offset_column], 0, kMaxWorkloadDuration.count() - 1));
     const auto firm = static_cast<std::uint32_t>(

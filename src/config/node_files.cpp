@@ -28,7 +28,8 @@ NodeFiles::Report NodeFiles::check_files() const {
   };
   if (check_.valid() && is_running(Duration{})) return {.is_stalled = true};
   // If no thread can start, get() runs it.
-  check_ = std::async(std::launch::async | std::launch::deferred, &NodeFiles::list_lost_paths, this);
+  check_ =
+      std::async(std::launch::async | std::launch::deferred, &NodeFiles::list_lost_paths, this);
   if (is_running(ConfigReader::kTimeout)) return {.is_stalled = true};
   return {check_.get()};
 }

@@ -116,8 +116,7 @@ bool SegmentMerger::poll_merge() {
     return true;
   }
   const SegmentName& name = names_.at(indexes_.size());
-  const std::optional<ByteVector> bytes =
-      client_->poll_object(FileKind::kIndex, name.index);
+  const std::optional<ByteVector> bytes = client_->poll_object(FileKind::kIndex, name.index);
   if (!bytes) return client_->is_absent(FileKind::kIndex, name.index);
   const std::optional<SegmentIndex> index = decode_segment_index(*bytes);
   if (!index || index->name != name || !has_tables_within_output(*index)) return true;

@@ -350,12 +350,14 @@ bool SnapshotManager::poll_start_snapshot(MonotonicTime now) {
   const auto is_unavailable = [&](FileKind kind, const ObjectDigest& object) {
     return client.is_absent(kind, object) ||
            (now >= connect_deadline_ &&
-            (client.has_failed(kind, object) || client.is_overdue(kind, object) || !client.has_reachable_source()));
+            (client.has_failed(kind, object) || client.is_overdue(kind, object) ||
+             !client.has_reachable_source()));
   };
   const EngineLedger& ledger = get_ledger();
   const bool needs_import = LogIndex{passed_index_} < ledger.import_index;
   const bool has_list = !needs_import || mirror_.poll_list(ledger.imported_output) != nullptr;
-  if (passed_index_ >= *required_index_ || is_unavailable(FileKind::kSnapshot, ledger.certificates[0].digest.snapshot) ||
+  if (passed_index_ >= *required_index_ ||
+      is_unavailable(FileKind::kSnapshot, ledger.certificates[0].digest.snapshot) ||
       (needs_import && is_unavailable(FileKind::kList, ledger.imported_output))) {
     context_->awaits_start_snapshot.store(false);
     return false;

@@ -92,8 +92,8 @@ bool EngineMirror::have_all_attempts_failed() const {
 std::optional<std::uint64_t> EngineMirror::find_unobtainable_index() const {
   for (const auto& [name, is_complete] :
        boost::adaptors::reverse(store_->get_manifest().segments)) {
-    if (!is_complete &&
-        (failures_.contains(name.first_index) || client_->is_absent(FileKind::kIndex, name.index))) {
+    if (!is_complete && (failures_.contains(name.first_index) ||
+                         client_->is_absent(FileKind::kIndex, name.index))) {
       return name.first_index;
     }
   }

@@ -160,7 +160,8 @@ Replica::Replica(const config::ClusterConfig& config, ReplicaId id, const Thread
       config_(&config),
       interim_status_(&process.interim_status),
       secret_key_(config::load_secret_key(config, {link::Role::kReplica, get_value(id)})),
-      storage_(replica::make_storage_options(config, id, process), [this] { start_interim_status(); }),
+      storage_(replica::make_storage_options(config, id, process),
+               [this] { start_interim_status(); }),
       shared_status_(config.get_firm_capacity(), [this] { return storage_.is_disk_full(); }),
       threads_(config.settings.lane_count, thread_plan, config.settings.idle_mode),
       channels_(id, config.get_firm_capacity(), threads_.get_pollers()),
@@ -255,7 +256,8 @@ std::optional<Epoch> Replica::stop_and_get_epoch() {
 void Replica::start_interim_status() {
   if (interim_status_->has_value()) return;
   interim_status_->emplace(
-      *config_, config::make_credentials(*config_, {link::Role::kReplica, get_value(id_)}, secret_key_),
+      *config_,
+      config::make_credentials(*config_, {link::Role::kReplica, get_value(id_)}, secret_key_),
       std::make_shared<const protocol::Registry>(),
       format_minimal_status(consensus::Membership::kNonMember, std::nullopt, "reading its files"));
 }

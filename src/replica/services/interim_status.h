@@ -7,8 +7,8 @@
 
 namespace slotlog::replica {
 
-// Listens in the replica's place while its threads start, stop or restart, which waits for the disk.
-// It answers `status` with `json`, and refuses all other links as a temporary failure.
+// Listens in the replica's place while its threads start, stop or restart, which waits for the
+// disk. It answers `status` with `json`, and refuses all other links as a temporary failure.
 class InterimStatus final : private Stage {
  public:
   // `credentials` are the replica's; `registry` decides the operators' keys.

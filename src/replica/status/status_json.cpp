@@ -226,23 +226,25 @@ Json make_health_json(const StatusReport& report) {
   for (const link::PeerIdentity& node : health.missing_links) {
     missing_links.push_back(link::format_identity(node));
   }
-  return {{"settings", health.shared_settings},
-          {"missing_links", missing_links},
-          {"memnodes_up", report.core.is_memnode_answering.values},
-          {"lost_paths", health.files.lost_paths},
-          {"files_stalled", health.files.is_stalled},
-          {"clock_skewed",
-           std::ranges::any_of(report.core.clock.is_peer_skewed.values, std::identity{})},
-          {"disk_stalled", health.is_disk_stalled},
-          {"backfilling", report.storage.is_backfilling},
-          {"backfill_source", source ? Json(fmt::format("replica-{}", get_value(*source))) : Json()},
-          {"session_count", health.active_slot_count},
-          {"session_bitmaps", health.active_slots.encode_texts()}};
+  return {
+      {"settings", health.shared_settings},
+      {"missing_links", missing_links},
+      {"memnodes_up", report.core.is_memnode_answering.values},
+      {"lost_paths", health.files.lost_paths},
+      {"files_stalled", health.files.is_stalled},
+      {"clock_skewed",
+       std::ranges::any_of(report.core.clock.is_peer_skewed.values, std::identity{})},
+      {"disk_stalled", health.is_disk_stalled},
+      {"backfilling", report.storage.is_backfilling},
+      {"backfill_source", source ? Json(fmt::format("replica-{}", get_value(*source))) : Json()},
+      {"session_count", health.active_slot_count},
+      {"session_bitmaps", health.active_slots.encode_texts()}};
 }
 
 }  // namespace
 
-std::string format_minimal_status(consensus::Membership membership, std::optional<storage::DiskLevel> disk_level,
+std::string format_minimal_status(consensus::Membership membership,
+                                  std::optional<storage::DiskLevel> disk_level,
                                   std::string_view reason, bool lacks_certified_batches) {
   Json json{{"state", get_membership_name(membership)},
             {"minimal", true},

@@ -116,7 +116,8 @@ void LogBackfiller::check_query() {
   const std::vector<ReplicaId> proposers = list_proposers();
   const ReplicaId own_id = options_->owner.replica;
   only_source_ = proposers.size() == 1 && proposers.front() != own_id
- ? std::optional(proposers.front()) : std::nullopt;
+                     ? std::optional(proposers.front())
+                     : std::nullopt;
   const auto is_trimmed = [this](ReplicaId id) { return query_->is_trimmed(id); };
   if (std::ranges::any_of(list_peers(own_id), is_trimmed)) trimmed_end_ = range_end_;
   if (proposers.empty()) {

@@ -122,7 +122,8 @@ extern "C" int stat(const char* path, struct stat* status) noexcept {
   const char* pattern = secure_getenv("SLOTLOG_BLOCKED_STATS");
   const char* block_path = secure_getenv("SLOTLOG_BLOCK_FILE");
   if (pattern != nullptr && block_path != nullptr && fnmatch(pattern, path, 0) == 0) {
-    while (access(block_path, F_OK) == 0) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    while (access(block_path, F_OK) == 0)
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
   return fstatat(AT_FDCWD, path, status, 0);
 }

@@ -75,13 +75,14 @@ TEST(ClusterStatus, RefusesAnObjectWithTooManyKeys) {
 
 TEST(ClusterStatus, LongListsOfALiarGiveFewProblems) {
   const Json list = std::vector<Json>(20'000, Json::object());
-  const Json replica = parse_node_status(0, Json{{"missing_links", list}, {"lost_paths", list}}.dump());
+  const Json replica =
+      parse_node_status(0, Json{{"missing_links", list}, {"lost_paths", list}}.dump());
   EXPECT_LT(make_cluster_status(Json::array(), Json::array({replica}))["problems"].size(), 30U);
 }
 
 TEST(ClusterStatus, NamesTheOnlySourceOfABackfill) {
-  const Json replica = parse_node_status(
-      0, R"({"backfilling":true,"first_index":7,"backfill_source":"replica-1"})");
+  const Json replica =
+      parse_node_status(0, R"({"backfilling":true,"first_index":7,"backfill_source":"replica-1"})");
   EXPECT_THAT(make_cluster_status(Json::array(), Json::array({replica}))["problems"].dump(),
               testing::HasSubstr("before index 7, which only replica-1 offers"));
 }

@@ -189,7 +189,8 @@ TEST_F(ImportTest, OneEnginesListDoesNotSplitSegmentsThatTheOthersAgreeOn) {
   expect_output_from_only(2);
 }
 
-// Expected to fail: engine 0 cannot wait for engine 1, which may be down, so it follows the only list.
+// Expected to fail: engine 0 cannot wait for engine 1, which may be down, so it follows the only
+// list.
 TEST_F(ImportTest, OneEnginesListDoesNotSplitSegmentsBeforeTheThirdEngineStarts) {
   Ranges segments;
   for (std::uint64_t index = 1; index < 300; index += 20) segments.emplace_back(index, index + 19);

@@ -26,10 +26,10 @@ class FileSource final : private fetch::ObjectStore {
              SelectAnswer select_answer)
       : directory_(std::move(directory)),
         select_answer_(std::move(select_answer)),
-        listener_(config::load_credentials(config, {link::Role::kEngine, get_value(engine)}),
-                  {.endpoints = {get_engine_endpoint(config, config::Transport::kSharedMemory,
-                                                     engine)},
-                   .allowed_roles = {link::Role::kSubscriber, link::Role::kEngine}}) {}
+        listener_(
+            config::load_credentials(config, {link::Role::kEngine, get_value(engine)}),
+            {.endpoints = {get_engine_endpoint(config, config::Transport::kSharedMemory, engine)},
+             .allowed_roles = {link::Role::kSubscriber, link::Role::kEngine}}) {}
 
   void poll_links(MonotonicTime now) {
     if (std::unique_ptr<link::Link> link = listener_.take_link()) link_ = std::move(link);
@@ -166,18 +166,16 @@ TEST_F(SlowSourceTest, StandbyLeavesADeletedSnapshot) {
 }
 
 TEST_F(SlowSourceTest, StandbyDoesNotWaitForADeletedIndex) {
-  start_sources([](FileKind kind, std::uint64_t index) {
-    return kind != FileKind::kSnapshot && index == 1;
-  });
+  start_sources(
+      [](FileKind kind, std::uint64_t index) { return kind != FileKind::kSnapshot && index == 1; });
   copy_.set_ledger(ledger_);
   ASSERT_TRUE(serve_until_copied());
   EXPECT_TRUE(has_copied_segment(101) && has_copied_segment(201));
 }
 
 TEST_F(SlowSourceTest, StandbyCopiesTheSegmentBesideDeletedOnes) {
-  start_sources([](FileKind kind, std::uint64_t index) {
-    return kind == FileKind::kOutput && index != 1;
-  });
+  start_sources(
+      [](FileKind kind, std::uint64_t index) { return kind == FileKind::kOutput && index != 1; });
   copy_.set_ledger(ledger_);
   ASSERT_TRUE(serve_until_copied());
   EXPECT_TRUE(has_copied_segment(1));
@@ -198,11 +196,10 @@ class WipedEngineTest : public SlowSourceTest {
 
   EngineStore store_{config_.directory / "wiped", config_, ignore_event};
   link::Poller poller_;
-  ObjectClient client_{
-      config_,
-      config::redirect_to_engines(config_,
-                                  config::load_credentials(config_, {link::Role::kEngine, 2})),
-      poller_, ignore_event};
+  ObjectClient client_{config_,
+                       config::redirect_to_engines(
+                           config_, config::load_credentials(config_, {link::Role::kEngine, 2})),
+                       poller_, ignore_event};
   EngineMirror mirror_{store_, client_};
 };
 

@@ -28,7 +28,8 @@ TEST(StatusTest, OmitsTheLeastSuspectFirmsToFit) {
 
 TEST(StatusTest, ListsNoMoreSourcesThanTheStatusCommandAccepts) {
   StatusReport report;
-  for (std::uint32_t id = 0; id < 2000; ++id) report.refused_slots[{Role::kFirm, id}] = {{"torn", 9}};
+  for (std::uint32_t id = 0; id < 2000; ++id)
+    report.refused_slots[{Role::kFirm, id}] = {{"torn", 9}};
   const auto json = nlohmann::json::parse(format_status_json(report, SIZE_MAX));
   EXPECT_EQ(json["refused_slots"].size(), 1024U);
   EXPECT_EQ(json["omitted_source_count"], 2000 - 1024);
