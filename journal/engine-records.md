@@ -49,4 +49,4 @@ filled could never free them. `test_engines_certify_a_snapshot_on_full_disks` sh
 | An engine whose replica is not current, as with an uncommitted batch, also opens the reserve | No change. The guess was from reading; that state can occur, so the rule stays |
 | The request moves out of the lane's cursors, which are private with disk durability | Passes |
 
-A liar can keep the reserve open until half of it is used. The disks then need an operator, as they would without engines.
+A liar could keep the reserve open until half of it was used, so each engine now has [a budget of records](bugs/bug-lying-engine-uses-disk-reserve.md).

@@ -2,6 +2,13 @@
 
 namespace slotlog::consensus {
 
+namespace {
+
+// A correct engine logs about one record per snapshot.
+constexpr std::uint64_t kMaxReserveRecordCount = 256;
+
+}  // namespace
+
 bool EngineRecords::add_record(ReplicaId source, const EngineRecord& record) {
   const AttributedRecord attributed{source, record};
   std::optional<PendingRecord>& pending = pending_[source];
@@ -15,14 +22,19 @@ bool EngineRecords::add_record(ReplicaId source, const EngineRecord& record) {
 }
 
 void EngineRecords::remove_resolved_records() {
-  for (std::optional<PendingRecord>& pending : pending_.values) {
+  for (const ReplicaId id : kReplicaIds) {
+    std::optional<PendingRecord>& pending = pending_[id];
+    const LogIndex record_index = get_ledger().engines[id].record_index;
+    if (std::exchange(counted_indexes_[id], record_index) != record_index) ++logged_counts_[id];
     if (pending &&
         (!get_ledger().is_admissible(pending->record) ||
-         context_.get_time() > pending->expiry_time ||
-         get_ledger().engines[pending->record.engine].record_index != pending->previous_index)) {
+         context_.get_time() > pending->expiry_time || record_index != pending->previous_index)) {
       pending.reset();
     }
   }
+  const LogIndex certificate_index = get_ledger().certificates[0].log_index;
+  if (std::exchange(certificate_index_, certificate_index) != certificate_index)
+    logged_counts_ = {};
 }
 
 void EngineRecords::release_records() {
@@ -33,6 +45,12 @@ void EngineRecords::release_records() {
 
 bool EngineRecords::has_records() const {
   return std::ranges::any_of(kReplicaIds, [this](ReplicaId id) { return has_record(id); });
+}
+
+bool EngineRecords::needs_reserve() const {
+  return std::ranges::any_of(kReplicaIds, [this](ReplicaId id) {
+    return has_record(id) && logged_counts_[id] < kMaxReserveRecordCount;
+  });
 }
 
 bool EngineRecords::has_precedence(const PendingRecord& pending) const {

@@ -25,6 +25,9 @@ class EngineRecords {
 
   [[nodiscard]] bool has_record(ReplicaId source) const { return pending_[source].has_value(); }
   [[nodiscard]] bool has_records() const;
+  // Whether a pending record may use the reserve of a full disk. A liar could otherwise exhaust it,
+  // so only a limited number of each engine's records after a certificate do.
+  [[nodiscard]] bool needs_reserve() const;
 
  private:
   struct PendingRecord {
@@ -43,6 +46,11 @@ class EngineRecords {
   LaneContext& context_;
   Admission& admission_;
   PerReplica<std::optional<PendingRecord>> pending_;
+  // The records that were logged since the certificate at that index.
+  PerReplica<std::uint64_t> logged_counts_;
+  LogIndex certificate_index_{};
+  // Of each engine's latest counted record.
+  PerReplica<LogIndex> counted_indexes_;
 };
 
 }  // namespace slotlog::consensus

@@ -23,7 +23,7 @@ class OperatorCommands {
   void add_own_record(const EngineRecord& record);
   void start_view();
   void advance_commands();
-  [[nodiscard]] bool has_records() const { return records_.has_records(); }
+  [[nodiscard]] bool needs_reserve() const { return records_.needs_reserve(); }
 
  private:
   struct Received {

@@ -249,7 +249,7 @@ void Lane::Components::run_timers() {
   if (context.is_leader()) proposer.repeat_stalled_blocks();
   if (!context.is_leader()) follower.check_uncommitted_disconnects();
   commands.advance_commands();
-  if (commands.has_records()) log.request_reserve();
+  if (commands.needs_reserve()) log.request_reserve();
   const bool had_expired_session = sessions.has_expired_session();
   sessions.advance_scans();
   send_changed_shares();

@@ -45,6 +45,10 @@ class ReplicaProcess final : public Process,
   [[nodiscard]] bool has_injected() const { return has_injected_; }
 
   [[nodiscard]] std::uint64_t get_installation_count() const { return installation_count_; }
+  // Requires that the replica is running.
+  [[nodiscard]] std::uint64_t count_reserve_requests() const {
+    return memory_->store->get_block_store(protocol::LaneId{0}).get_reserve_request_count();
+  }
   // Takes a message from an operator's link, which loses it unless the process is running.
   void receive_command(const protocol::SignedCommand& command);
   void receive_engine_record(const protocol::EngineRecord& record);

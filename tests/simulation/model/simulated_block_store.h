@@ -38,6 +38,9 @@ class SimulatedBlockStore final : public protocol::BlockStore {
     blocks_.clear();
   }
 
+  void request_reserve() override { ++reserve_request_count_; }
+  [[nodiscard]] std::uint64_t get_reserve_request_count() const { return reserve_request_count_; }
+
   protocol::BlockSpace get_block_space(const protocol::StoredBlock& block) {
     StoredBatch& stored = get_block(block)->second;
     return {stored.bytes, stored.digests.data()};
@@ -72,6 +75,7 @@ class SimulatedBlockStore final : public protocol::BlockStore {
   StoredBatch reserved_;
   std::uint64_t head_ = 0;
   std::uint64_t taken_end_ = 0;
+  std::uint64_t reserve_request_count_ = 0;
 };
 
 }  // namespace slotlog::simulation

@@ -29,7 +29,7 @@ class SimulatedStore final : public protocol::Store,
   SimulatedStore(MachineImage& image, const ClusterParameters& parameters, Observer& observer);
 
   [[nodiscard]] protocol::StoredState load_state() const;
-  [[nodiscard]] protocol::BlockStore& get_block_store(protocol::LaneId lane) {
+  [[nodiscard]] SimulatedBlockStore& get_block_store(protocol::LaneId lane) {
     return block_stores_.at(get_value(lane));
   }
 

@@ -67,6 +67,26 @@ TEST_P(EngineRecords, CensoredRecordReplacesTheCensor) {
   EXPECT_GT(get_status(kFollower).peers[kLeader].suspicions, 0U);
 }
 
+TEST_P(EngineRecords, FloodOfOneEngineStopsUsingTheDiskReserve) {
+  start_cluster();
+  std::uint32_t version = 0;
+  const auto count_requests = [&](ReplicaId engine, int record_count) {
+    const std::uint64_t initial_count = get_replica(kOtherFollower).count_reserve_requests();
+    for (int count = 0; count < record_count; ++count) {
+      cluster_->engines.queue_record(engine, EngineDeclaration{.state_version = ++version});
+      wait_for_records();
+    }
+    cluster_->run_for(100ms);
+    return get_replica(kOtherFollower).count_reserve_requests() - initial_count;
+  };
+  EXPECT_GT(count_requests(kFollower, 300), 0U);
+  EXPECT_EQ(count_requests(kFollower, 50), 0U);
+  EXPECT_GT(count_requests(kLeader, 50), 0U);
+  cluster_->engines.queue_records(cluster_->engines.make_digest());
+  wait_for_records();
+  EXPECT_GT(count_requests(kFollower, 50), 0U);
+}
+
 TEST_P(EngineRecords, FloodOfOneEngineStarvesNoOtherRecord) {
   start_cluster();
   const std::uint64_t view_change_count = cluster_->count_view_changes();
