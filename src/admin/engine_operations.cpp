@@ -6,6 +6,7 @@
 
 #include "admin/health.h"
 #include "base/errors.h"
+#include "base/hex.h"
 #include "base/quorum_value.h"
 
 namespace slotlog::admin {
@@ -17,6 +18,9 @@ std::string describe_engines(const Json& engines) {
     parts.push_back(fmt::format("engine-{} is {} at index {}", get_number(engine, "id"),
                                 format_value(get_field(engine, "state")),
                                 format_value(get_field(engine, "applied_index"))));
+    if (const Json reason = get_field(engine, "reason"); reason.is_string() && reason != "") {
+      parts.back() += fmt::format(" ({})", format_value(reason));
+    }
   }
   return fmt::to_string(fmt::join(parts, ", "));
 }
@@ -51,16 +55,25 @@ std::string find_rules_conflict(const OperatorClient& client, std::uint32_t vers
   return supporter_count < 2 ? "fewer than two engines have declared their rules versions" : "";
 }
 
-// The status field `key` about the acceptance at `index`; nothing while unknown.
-std::optional<std::uint64_t> decide_acceptance_field(const Json& status, std::uint64_t index,
-                                                     const char* key) {
-  Answers<std::uint64_t> answers;
-  std::ranges::transform(status.at("replicas"), answers.begin(), [&](const Json& replica) {
-    return get_number(replica, "build_acceptance_index") == index
-               ? std::optional(get_number(replica, key))
-               : std::nullopt;
+// The latest acceptance that two replicas report, once it is at or after `min_index`. Its "index"
+// is 0 if there is none.
+Json wait_for_acceptance(const OperatorClient& client, std::uint64_t min_index) {
+  std::optional<Json> acceptance;
+  client.wait_for_status([&](const Json& status) {
+    Answers<Json> answers;
+    std::ranges::transform(
+        status.at("replicas"), answers.begin(), [&](const Json& replica) -> std::optional<Json> {
+          const std::uint64_t index = get_number(replica, "build_acceptance_index");
+          if (!has_full_status(replica) || index < min_index) return std::nullopt;
+          return Json{{"index", index},
+                      {"first_void_index", get_number(replica, "first_void_output_index")},
+                      {"output_generation", get_number(replica, "output_generation")},
+                      {"build_hash", get_field(replica, "accepted_build_hash")}};
+        });
+    acceptance = decide_equal_value(answers);
+    return acceptance ? "" : "no two replicas report the same latest `accept-build`";
   });
-  return decide_value(answers);
+  return acceptance.value();
 }
 
 }  // namespace
@@ -97,25 +110,23 @@ Json set_rules_version(OperatorClient& client, std::uint32_t version, bool is_fo
   return {{"rules_version", version}, {"index", get_value(index)}};
 }
 
-Json accept_engine_build(OperatorClient& client, const crypto::Digest& build_hash) {
+Json accept_engine_build(OperatorClient& client, const crypto::Digest& build_hash,
+                         const std::function<void(const Json&)>& record_acceptance) {
+  // The run that logged it may have ended before it recorded it.
+  Json acceptance = wait_for_acceptance(client, 0);
+  if (acceptance.at("index") != 0) record_acceptance(acceptance);
   const Json engines = client.query_status().at("engines");
   if (std::count_if(engines.begin(), engines.end(), is_engine_serving) >= 2) {
+    if (acceptance.at("build_hash") == encode_hex(build_hash)) return acceptance;
     throw InputError(
         "two engines are running, so no output needs to become void: run `slotlog snapshot`, from "
         "which any build can start");
   }
-  const std::uint64_t index =
-      get_value(client.commit_command({.action = AdminAction::kAcceptBuild, .key = build_hash}));
-  std::optional<std::uint64_t> void_index;
-  std::optional<std::uint64_t> generation;
-  client.wait_for_status([&](const Json& status) {
-    void_index = decide_acceptance_field(status, index, "first_void_output_index");
-    generation = decide_acceptance_field(status, index, "output_generation");
-    return void_index && generation ? "" : "no two replicas report the first void index";
-  });
-  return {{"index", index},
-          {"first_void_index", void_index.value_or(0)},
-          {"output_generation", generation.value_or(0)}};
+  const protocol::LogIndex index =
+      client.commit_command({.action = AdminAction::kAcceptBuild, .key = build_hash});
+  acceptance = wait_for_acceptance(client, get_value(index));
+  record_acceptance(acceptance);
+  return acceptance;
 }
 
 }  // namespace slotlog::admin

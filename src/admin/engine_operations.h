@@ -12,7 +12,10 @@ Json take_engine_snapshot(OperatorClient& client);
 // Unless `is_forced`, at least two engines and all that have a declaration must support `version`.
 Json set_rules_version(OperatorClient& client, std::uint32_t version, bool is_forced);
 
-// Makes the uncertified output void, so it is refused while two engines run.
-Json accept_engine_build(OperatorClient& client, const crypto::Digest& build_hash);
+// Makes the uncertified output void, so while two engines run it only repeats the result of the
+// latest acceptance, and is refused unless that has `build_hash`. `record_acceptance` gets that
+// result, and then any new one.
+Json accept_engine_build(OperatorClient& client, const crypto::Digest& build_hash,
+                         const std::function<void(const Json&)>& record_acceptance);
 
 }  // namespace slotlog::admin

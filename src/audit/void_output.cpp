@@ -36,7 +36,9 @@ void record_build_acceptance(const config::ClusterConfig& config,
                   {"index", acceptance.index},
                   {"output_generation", acceptance.output_generation},
                   {"first_void_index", acceptance.first_void_index}};
-  const std::string text = read_record_text(config) + line.dump() + "\n";
+  std::string text = read_record_text(config);
+  if (text.find(line.dump()) != std::string::npos) return;
+  text += line.dump() + "\n";
   replace_file_durably(get_record_path(config), std::as_bytes(std::span(text)));
 }
 

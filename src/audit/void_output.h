@@ -16,7 +16,7 @@ struct BuildAcceptance {
 
 // Throws std::system_error unless the directory is writable.
 void check_acceptance_record(const config::ClusterConfig& config);
-// Durable. Throws std::system_error.
+// Durable. A repeat adds no line. Throws std::system_error.
 void record_build_acceptance(const config::ClusterConfig& config,
                              const BuildAcceptance& acceptance);
 

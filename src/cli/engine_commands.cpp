@@ -54,11 +54,11 @@ class AcceptBuildCommand final : public OperatorCommand {
                                    2 * build_hash.size()));
     }
     audit::check_acceptance_record(client.get_config());
-    Json result = admin::accept_engine_build(client, build_hash);
-    audit::record_build_acceptance(
-        client.get_config(),
-        {result.at("index"), result.at("output_generation"), result.at("first_void_index")});
-    return result;
+    return admin::accept_engine_build(client, build_hash, [&](const Json& result) {
+      audit::record_build_acceptance(
+          client.get_config(),
+          {result.at("index"), result.at("output_generation"), result.at("first_void_index")});
+    });
   }
 
   std::string text_;

@@ -104,6 +104,28 @@ def test_extract_with_void_output_does_not_verify(cluster: Cluster, tmp_path: Pa
     assert_failure(cluster.run_command("verify-export", paths[1]), 1, "accept-build")
 
 
+def test_repeated_accept_build_records_the_logged_acceptance(cluster: Cluster,
+                                                             tmp_path: Path) -> None:
+    exchange = start_exchange(cluster)
+    path = tmp_path / "void.jsonl"
+    enter_orders(cluster, range(2))
+    export_orders(cluster, path, "--firm", 1)
+    exchange.stop_engines(*REPLICA_IDS)
+    wait_for_states(cluster, *["unreachable"] * 3)
+    result = cluster.read_output("accept-build", "ab" * 32)
+    # As if that run had been killed after its commit.
+    record_path = cluster.directory / "void-output"
+    record = record_path.read_text()
+    record_path.unlink()
+    exchange.start_engines(*REPLICA_IDS)
+    cluster.wait_until_healthy()
+    for _ in range(2):
+        assert cluster.read_output("accept-build", "ab" * 32) == result
+        assert record_path.read_text() == record
+    assert_failure(cluster.run_command("verify-export", path), 1, "accept-build")
+    assert_failure(cluster.run_command("accept-build", "cd" * 32), 2, "two engines are running")
+
+
 def test_engines_sign_no_range_with_a_gap_above_their_trimmed_output(cluster: Cluster,
                                                                      tmp_path: Path) -> None:
     exchange = start_exchange(cluster, "--output-retention", 1)

@@ -165,6 +165,7 @@ Json make_rules_json(const protocol::Registry& registry, const protocol::EngineL
     json["build_acceptance_index"] = get_value(voids.rbegin()->first);
     json["first_void_output_index"] = get_value(voids.rbegin()->second);
     json["output_generation"] = voids.size();
+    json["accepted_build_hash"] = encode_hex(registry.get_engine_ledger().accepted_build_hash);
   }
   return json;
 }
