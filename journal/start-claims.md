@@ -58,6 +58,7 @@ The start time comes from the claim and not from the raise: a killed predecessor
 
 - A running replica that takes a new epoch blocks its ordering thread for one write of `data/state`.
 - If a node rejoins before the replica has passed a liar's epoch, two nodes hold that epoch, and the replica is fenced. That needs
-  about 2 s in which the liar's node has just returned and another is blank.
+  about 2 s in which the liar's node has just returned and another is blank. The blank node must copy the highest epoch, because a start may have had only it and
+  that node, and the replica cannot tell the result from a replacement. `BlankNodeThatCopiesALiarsEpochDoesNotSupersedeTheSuccessor` is expected to fail.
 - The migration does not complete a start of the earlier scheme that was killed between its two raises. That replica is recovering once.
 - A start whose monotonic clock stood still during its pause still fences its replacement, and is then recovering.

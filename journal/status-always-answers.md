@@ -7,7 +7,8 @@ its buffer to that disk. The same held for a shutdown, a restart with room for m
 
 Stopping the control thread last would cover only the first half, because the listener belongs to the `Replica` object that is then rebuilt. `InterimStatus` instead takes over the
 endpoints before the other threads stop, and keeps them until the next `Replica` listens. It must allow every role and defer to an outdated key directory, because a client
-takes a refused role for permanent. It does not cover a process's first start: it would bind the endpoints before the lock has shown that no other copy runs.
+takes a refused role for permanent. At a process's first start it begins once the storage has taken its lock, which shows that no other copy has the endpoints. It then knows
+only the operator keys of `cluster.toml`, which is safe for a minimal status.
 
 ## A hung `cluster.toml`
 
@@ -22,6 +23,14 @@ Each handshake checked the file on the listener's or the dialer's thread.
 All connectors check their keys at the same instant of each second, so a handshake accepts a check that began within the last 1 ms. One caller has no timeout: a signature
 that fails with an outdated key would prove a correct replica faulty, and waiting is only a pause. The thread was detached at first, which Valgrind reports as a leak in
 every client. It is now joined at exit unless it hangs.
+
+That caller still has no timeout. Both possible answers are unsafe while the file may have a newer key, and a third answer would have to pass through every check of a certificate.
+The replica then counts as the one that stalls. `LiveConfigTest.InvalidSignatureIsRefusedWhileTheFileHangs` is expected to fail.
+
+## A hung volume
+
+Each status checks that the node's files are in place, and those calls of `stat` blocked the answering thread. They now run on a thread of their own, with the same 0.5 s.
+Returning the last result would have let `wait-healthy` pass for a node that cannot restart, so the answer has `files_stalled`. The cost is one thread start per status.
 
 ## A rotated operator key
 

@@ -13,6 +13,7 @@ splits, so a new cluster splits nothing. One call makes one split, at the median
 A limit on the size of a list was rejected: a faulty engine could push the correct engines' lists above it.
 
 **Open.** During an upgrade, a faulty engine whose list arrives first can still have the others split their segments into many small files.
-They are `lagging` in `status` meanwhile.
+They are `lagging` in `status` meanwhile. Waiting for the third list would stop the upgrade while that engine is down, and any timeout only moves the case.
+`ImportTest.OneEnginesListDoesNotSplitSegmentsBeforeTheThirdEngineStarts` is expected to fail.
 
 **Tests.** `ImportTest.OneEnginesListDoesNotSplitSegmentsThatTheOthersAgreeOn`.

@@ -8,4 +8,4 @@
 
 **Fix.** A node waits six times `spare_timeout_us` for a holder that it has not heard since its own start. No finite time suits every reboot, so a longer delay still needs maintenance. The cost: if a node restarts while a host is lost, the repair can take 60 s instead of 10 s.
 
-**Tests.** `SilenceTrackerTest.NodeThatStartsLateGetsALongerTimeout`.
+**Tests.** `SilenceTrackerTest.NodeThatStartsLateGetsALongerTimeout`. `SilenceTrackerTest.NodeThatStartsMinutesLateKeepsItsSeat` is expected to fail: until it starts, a late host sends exactly what one sends that was lost during the stop, and that one must be replaced with no operator.

@@ -8,4 +8,4 @@
 
 **Fix.** Each offer is downloaded only from its replica, and the next replica starts too after 5 s. On a slow link that can triple the table's traffic.
 
-**Tests.** The suite has no replica that answers a standby slowly. `test_standby.py` covers the download.
+**Tests.** `TableDownloadTest.SlowReplicaDoesNotHideTheOtherOffers`.

@@ -8,4 +8,4 @@
 
 **Fix.** It asks during the query, and stops 0.5 s after that timeout. The one call that finds a change still queries again.
 
-**Tests.** No test asserts the time. `test_all_three_hosts_are_lost_in_turn` checks that the spares are still found.
+**Tests.** `test_status_of_a_silent_site_with_a_spare_keeps_its_time` in `repair_campaign.py` asserts the time. `test_all_three_hosts_are_lost_in_turn` checks that the spares are still found.

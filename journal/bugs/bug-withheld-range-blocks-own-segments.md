@@ -8,5 +8,6 @@
 - **Remaining:** Without such segments, `backfilling` stays true until retention needs no older entry. The replica cannot
   tell a false range beside a true denial from a delayed range beside a false denial, and ending the backfill in the
   second case would let `wait-healthy` pass without the retained entries. `Backfill.EndsIfOnlyAFaultyPeerNamesARange`
-  is expected to fail.
+  is expected to fail. `status` names that peer as `backfill_source`, and so does the error of `wait-healthy`
+  (`ClusterStatus.NamesTheOnlySourceOfABackfill`).
 - **Test:** `Backfill.UsesItsOwnSegmentsIfAPeerWithholdsItsRange`. It was not run on real processes.

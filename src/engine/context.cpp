@@ -106,6 +106,19 @@ void Context::set_declaration(const protocol::EngineDeclaration& declaration) {
   declaration_ = declaration;
 }
 
+void Context::set_disk_error(std::string text) {
+  constexpr Duration kLifetime = std::chrono::seconds(3);
+  const MonotonicTime now = MonotonicTime::clock::now();
+  const std::lock_guard lock(mutex_);
+  disk_error_ = std::move(text);
+  disk_error_end_time_ = now + kLifetime;
+}
+
+std::string Context::get_disk_error() const {
+  const std::lock_guard lock(mutex_);
+  return MonotonicTime::clock::now() < disk_error_end_time_ ? disk_error_ : std::string();
+}
+
 void Context::publish_registry(const protocol::Registry& registry) {
   const std::lock_guard lock(mutex_);
   registry_ = registry;

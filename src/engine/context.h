@@ -45,6 +45,11 @@ class Context {
   }
   void report_event(std::string_view text) const;
 
+  // A thread that retries a failed write repeats this at least once per second.
+  void set_disk_error(std::string text);
+  // Empty once no thread repeats it.
+  [[nodiscard]] std::string get_disk_error() const;
+
   // The commands that the applied entries contain.
   void publish_registry(const protocol::Registry& registry);
   // Rises with each publish_registry().
@@ -134,6 +139,8 @@ class Context {
   mutable std::mutex mutex_;
   protocol::Registry registry_;
   protocol::ReaderGrants reader_grants_;
+  std::string disk_error_;
+  MonotonicTime disk_error_end_time_{};
   std::optional<protocol::EngineLedger> ledger_;
   std::optional<protocol::EngineDeclaration> declaration_;
   std::optional<protocol::EngineDeclaration> durable_declaration_;

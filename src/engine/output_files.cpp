@@ -102,9 +102,11 @@ void OutputFiles::write_buffer() {
         segment_->output_blocks[block.output_id].push_back(block);
       break;
     } catch (const std::system_error& error) {
+      const std::string text = fmt::format("cannot store output: {}", error.what());
+      context_->set_disk_error(text);
       if (const MonotonicTime now = MonotonicTime::clock::now(); now >= next_report_time_) {
         next_report_time_ = now + kErrorReportInterval;
-        context_->report_event(fmt::format("cannot store output: {}", error.what()));
+        context_->report_event(text);
       }
     }
     has_abandoned_write_ =

@@ -90,7 +90,9 @@ std::size_t SnapshotManager::run_pass(MonotonicTime now) {
     if (now >= retry_time_) importer_.poll_merge();
     if (now >= retry_time_) work_count += mirror_.poll_mirror(get_ledger(), now);
   } catch (const std::system_error& error) {
-    context_->report_event(fmt::format("cannot maintain snapshots: {}", error.what()));
+    const std::string text = fmt::format("cannot maintain snapshots: {}", error.what());
+    context_->set_disk_error(text);
+    context_->report_event(text);
     retry_time_ = now + kDiskRetryDelay;
     has_missing_path_ = error.code() == std::errc::no_such_file_or_directory;
   }

@@ -32,7 +32,8 @@ void StatusReporter::report_progress(MonotonicTime now, std::string_view wait_re
   }
   send_refusals();
   if (progress.has_durable_readers()) feed_->send_request(SyncDemand{});
-  send_report(state, progress.get_peer_count(), wait_reason);
+  const std::string disk_error = context_->get_disk_error();
+  send_report(state, progress.get_peer_count(), disk_error.empty() ? wait_reason : disk_error);
   feed_->send_request(ProgressQuery{static_cast<std::uint64_t>(now.time_since_epoch().count())});
 }
 

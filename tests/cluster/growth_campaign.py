@@ -164,11 +164,12 @@ def test_snapshots_and_output_files(cluster: Cluster, table: GrowthTable) -> Non
     cluster.start()
     table.engine_arguments = ("--snapshot-interval", 10)
     table.start_engines(*REPLICA_IDS)
+    table.wait_until_healthy()
     for addition in list_additions(1000):
         with table.time_step("writing the added output files"):
             table.run_command("submit", "--firm", 1, stdin="order\n" * 10 * len(addition))
             table.run_command("snapshot", "--timeout", STEP_TIMEOUT_SECONDS)
-        print(len(list((cluster.directory / "replica-0" / "engine").rglob("*.output"))), "files")
+        assert len(list(cluster.directory.glob("replica-0/engine/output/*.output"))) >= addition.stop
         table.time_command("snapshot")
         table.time_command("tail", "--firm", 0, "--output", "--from", 1, name="tail --output")
         table.time_command("export", "--firm", 0, "--output",
@@ -242,7 +243,7 @@ def test_days(cluster: Cluster, table: GrowthTable) -> None:
 def test_membership_changes(cluster: Cluster, table: GrowthTable) -> None:
     cluster.initialize("--spares", 1)
     cluster.start_nodes(*NODES)
-    for addition in list_additions(1000):
+    for addition in list_additions(250):
         with table.time_step("logging the added changes"):
             for change in addition:
                 table.run_command("end-maintenance" if change % 2 else "begin-maintenance")

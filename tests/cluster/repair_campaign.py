@@ -11,6 +11,20 @@ from harness.hosts import wait_for_promotion
 from harness.waiting import wait_until
 
 MAX_REPAIR_SECONDS = 60
+# The documented 2 s, and the time in which `status` asks the spares.
+MAX_STATUS_SECONDS = 2.5
+
+
+@pytest.mark.parametrize("transport", ["network"])
+def test_status_of_a_silent_site_with_a_spare_keeps_its_time(cluster: Cluster) -> None:
+    cluster.initialize("--spares", 1)
+    cluster.start_nodes(*NODES, "spare-0")
+    cluster.wait_until_healthy()
+    for process in cluster.nodes.values():
+        process.pause()
+    start_time = time.monotonic()
+    assert not cluster.get_status()["available"]
+    assert time.monotonic() - start_time < MAX_STATUS_SECONDS
 
 
 @pytest.mark.parametrize("transport", ["shm"])

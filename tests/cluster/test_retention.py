@@ -619,6 +619,36 @@ def test_engine_output_leaves_the_reserve_to_the_replica(small_disk: Path,
 
 
 @ONLY_SHM
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="an engine must store its output, and deletes none within its retention")
+def test_engines_certify_output_that_does_not_fit(small_disk: Path, cluster: Cluster) -> None:
+    cluster.start()
+    for replica in REPLICAS:
+        (small_disk / replica).mkdir()
+        (cluster.directory / replica / "engine").symlink_to(small_disk / replica)
+    exchange = Exchange(cluster)
+    exchange.start_engines(*REPLICA_IDS)
+    cluster.wait_until_healthy()
+    with (small_disk / "padding").open("wb", buffering=0) as padding:
+        with pytest.raises(OSError, match="No space left"):
+            while True:
+                padding.write(bytes(4096))
+    cluster.run_command("submit", "--firm", 0, "--hex", stdin=format_enter_order(1).hex())
+    results = []
+
+    def has_result() -> bool:
+        results.append(cluster.run_command("snapshot", "--timeout", 1))
+        return results[-1].returncode == 0 or "No space left" in results[-1].stderr
+
+    wait_until(has_result, "`snapshot` succeeds or names the full disk")
+    (small_disk / "padding").unlink()
+    cluster.read_output("snapshot")
+    exchange.stop_engines(*REPLICA_IDS)
+    if results[-1].returncode != 0:
+        pytest.fail(results[-1].stderr)
+
+
+@ONLY_SHM
 def test_bench_verifies_orders_that_are_trimmed_during_its_run(cluster: Cluster) -> None:
     cluster.start(**RETENTION)
     commit_until_trimmed(cluster, 1)

@@ -1,9 +1,11 @@
 #include "config/node_keyring.h"
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <fstream>
+#include <future>
 
 #include "admin/cluster_creation.h"
 #include "admin/key_change.h"
@@ -88,6 +90,21 @@ TEST_F(LiveConfigTest, NewKeyIsValidWithoutAHandshake) {
       Authenticator(config_.get_cluster_id(), successor).sign_view_request(View{11});
   EXPECT_TRUE(Authenticator(config_.get_cluster_id(), keyring)
                   .verify_view_request(kReplaced, View{11}, signature));
+}
+
+// Expected to fail: a result without the file's keys could prove a correct replica faulty.
+TEST_F(LiveConfigTest, InvalidSignatureIsRefusedWhileTheFileHangs) {
+  const config::NodeKeyring keyring(crypto::SecretKey::generate_key(), live_);
+  const std::filesystem::path path = config::get_config_path(config_.directory);
+  std::filesystem::remove(path);
+  ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
+  std::future<bool> result =
+      std::async(std::launch::async, [&] { return keyring.verify_replica(kReplaced, {}, {}); });
+  const bool has_result = result.wait_for(std::chrono::seconds(2)) == std::future_status::ready;
+  // The reader waits in open() for a writer, of which this is one without waiting.
+  const std::fstream writer(path);
+  EXPECT_FALSE(result.get());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_result), "has_result");
 }
 
 TEST_F(LiveConfigTest, NoNodeCanTakeAFormerKey) {

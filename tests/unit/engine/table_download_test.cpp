@@ -16,13 +16,13 @@ class TableDownloadTest : public testing::Test {
     cluster_.on_subscriber_request = [this](link::Link& link, ByteSpan message) {
       const auto request =
           std::get<fetch::ReadRequest>(decode_message<fetch::Message>(message).value());
-      ByteSpan bytes = ByteSpan(table_).subspan(request.offset);
+      ByteSpan bytes = ByteSpan(table_).subspan(std::min(request.offset, table_.size()));
       const bool is_slow = cluster_.list_links(ReplicaId{0}) == std::vector{&link};
       slow_answer_count_ += is_slow ? 1 : 0;
       bytes =
           bytes.first(std::min<std::size_t>({bytes.size(), request.size, is_slow ? 1 : SIZE_MAX}));
       const fetch::ReadResponse response{.sequence = request.sequence,
-                                         .is_last = request.offset + bytes.size() == table_.size(),
+                                         .is_last = request.offset + bytes.size() >= table_.size(),
                                          .bytes = bytes};
       cluster_.send_message<fetch::TableLinkMessage>(
           link, fetch::TableResponse{encode_message<fetch::Message>(response, buffer_)});

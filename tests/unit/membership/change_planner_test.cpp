@@ -1,5 +1,7 @@
 #include "membership/change_planner.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "membership/silence_tracker.h"
 #include "protocol/view.h"
 #include "unit/membership/membership_fixture.h"
@@ -191,6 +193,12 @@ TEST_F(SilenceTrackerTest, NodeIsLostAfterTheTimeoutUntilItIsHeard) {
 TEST_F(SilenceTrackerTest, NodeThatStartsLateGetsALongerTimeout) {
   EXPECT_FALSE(run_for(59s, {0, 2}));
   EXPECT_TRUE(run_for(2s, {0, 2}));
+}
+
+// Expected to fail: a host that is still starting is as silent as one that was lost during the
+// stop.
+TEST_F(SilenceTrackerTest, NodeThatStartsMinutesLateKeepsItsSeat) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(run_for(2min, {0, 2})), "run_for");
 }
 
 TEST_F(SilenceTrackerTest, OwnIsolationDoesNotCount) {
