@@ -22,11 +22,9 @@ constexpr Duration kPeriodicInterval = 20s;
 // Longer than a handshake's timeout, after which a dialer of a lost host fails again.
 constexpr Duration kMaxFailureGap = 15s;
 
-}  // namespace
-
-bool fetch_changes(ClusterConfig& config, const link::PeerIdentity& identity,
-                   const crypto::SecretKey& key, const std::atomic<bool>& is_cancelled) {
-  const std::size_t previous_count = config.membership_changes.size();
+// Returns false if the replicas have refused `key`.
+bool try_fetch_changes(ClusterConfig& config, const link::PeerIdentity& identity,
+                       const crypto::SecretKey& key, const std::atomic<bool>& is_cancelled) {
   link::Poller poller;
   MembershipSources sources(make_credentials(config, identity, key), poller);
   sources.update_sources(config);
@@ -43,6 +41,15 @@ bool fetch_changes(ClusterConfig& config, const link::PeerIdentity& identity,
             is_cancelled.load() || sources.is_complete(config)};
   };
   link::PollingLoop(poller, {.mode = link::IdleMode::kSleep}).run_passes(run_pass, kFetchTimeout);
+  return !sources.is_key_refused();
+}
+
+}  // namespace
+
+bool fetch_changes(ClusterConfig& config, const link::PeerIdentity& identity,
+                   const crypto::SecretKey& key, const std::atomic<bool>& is_cancelled) {
+  const std::size_t previous_count = config.membership_changes.size();
+  try_fetch_changes(config, identity, key, is_cancelled);
   return config.membership_changes.size() != previous_count;
 }
 
@@ -64,6 +71,8 @@ MonotonicTime MembershipFollower::request_check(const std::shared_ptr<LiveConfig
                  ? now >= cluster.check_time + kRepeatInterval
                  : now >= cluster.first_failure_time + kFirstCheckDelay;
   }
+  const auto refusal = cluster.refusal_times.find(key.get_public_key());
+  is_due &= refusal == cluster.refusal_times.end() || now >= refusal->second + kPeriodicInterval;
   if (is_due && !cluster.request && try_start_thread()) {
     cluster.request.emplace(Request{config, identity, key});
     has_request_.notify_one();
@@ -102,14 +111,19 @@ void MembershipFollower::run_thread() {
     const Request request = cluster.request.value();
     const MonotonicTime start_time = MonotonicTime::clock::now();
     lock.unlock();
+    bool is_refused = false;
     try {
       ClusterConfig config = *request.config->reload_config();
-      fetch_changes(config, request.identity, request.key, is_stopping_);
+      is_refused = !try_fetch_changes(config, request.identity, request.key, is_stopping_);
     } catch (const std::exception&) {
       // Such as EMFILE. The dialers fail again, and so repeat the request.
     }
     lock.lock();
     cluster.request.reset();
+    if (is_refused) {
+      cluster.refusal_times[request.key.get_public_key()] = MonotonicTime::clock::now();
+      continue;
+    }
     cluster.check_time = MonotonicTime::clock::now();
     cluster.check_start_time = start_time;
   }

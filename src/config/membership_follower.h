@@ -43,6 +43,9 @@ class MembershipFollower {
     // Of the present series of failures.
     MonotonicTime first_failure_time = MonotonicTime::min();
     MonotonicTime last_failure_time = MonotonicTime::min();
+    // When the replicas refused each key. Such a check does not count, and leaves the next to
+    // others.
+    std::map<crypto::PublicKey, MonotonicTime> refusal_times;
   };
 
   // Requires the lock. Returns false if the process is at its limit of threads.

@@ -131,6 +131,15 @@ std::optional<CertifiedChange> MembershipSources::poll_sources(const ClusterConf
   return std::nullopt;
 }
 
+bool MembershipSources::is_key_refused() const {
+  const auto has_refused = [](const Source& source) {
+    const auto failure = source.connector ? source.connector->get_last_failure() : std::nullopt;
+    return failure && link::is_key_refusal(failure->reason);
+  };
+  return std::ranges::any_of(sources_, has_refused) &&
+         std::ranges::all_of(sources_, [](const Source& source) { return !source.link; });
+}
+
 bool MembershipSources::is_complete(const ClusterConfig& config) const {
   return std::ranges::all_of(sources_, [&](const Source& source) {
     return source.has_failed || (source.is_spare && !has_failed_replica()) ||

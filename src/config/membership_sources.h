@@ -37,6 +37,8 @@ class MembershipSources {
                                                         const AnswerHandler& handle_answer = {});
   // Whether each source has failed, or has answered since the last change.
   [[nodiscard]] bool is_complete(const ClusterConfig& config) const;
+  // Whether a node has refused the dialer's key, and none has answered.
+  [[nodiscard]] bool is_key_refused() const;
 
  private:
   struct Source {

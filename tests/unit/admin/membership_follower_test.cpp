@@ -6,6 +6,8 @@
 #include "admin/cluster_creation.h"
 #include "config/config_reader.h"
 #include "config/key_file.h"
+#include "config/link_setup.h"
+#include "link/handshake/listener.h"
 
 namespace slotlog::config {
 namespace {
@@ -42,6 +44,32 @@ TEST(MembershipFollowerTest, ChecksOnceAThreadCanStartAgain) {
   EXPECT_FALSE(is_checked_within(500ms));
   set_default_stack_size(stack_size);
   EXPECT_TRUE(is_checked_within(60s));
+  follower.stop_thread();
+}
+
+TEST(MembershipFollowerTest, CheckWithARefusedKeyDoesNotCount) {
+  const admin::TemporaryCluster cluster({.firm_count = 1});
+  const auto config = std::make_shared<LiveConfig>(cluster.get_config());
+  const link::PeerIdentity replica{link::Role::kReplica, 0};
+  const link::Listener listener(
+      load_credentials(cluster.get_config(), replica),
+      {.endpoints = prepare_listen_endpoints(cluster.get_config(), replica),
+       .allowed_roles = {link::Role::kFirm}});
+  const link::PeerIdentity firm{link::Role::kFirm, 0};
+  const auto retired_key = crypto::SecretKey::generate_key();
+  MembershipFollower follower;
+  MonotonicTime check_time = MonotonicTime::min();
+  const auto request_checks = [&](const crypto::SecretKey& key, Duration timeout) {
+    for (const auto deadline = MonotonicTime::clock::now() + timeout;
+         check_time == MonotonicTime::min() && MonotonicTime::clock::now() < deadline;
+         std::this_thread::sleep_for(10ms)) {
+      check_time = follower.request_check(config, firm, key, true);
+    }
+  };
+  request_checks(retired_key, 2s);
+  EXPECT_EQ(check_time, MonotonicTime::min());
+  request_checks(load_secret_key(cluster.get_config(), firm), 60s);
+  EXPECT_NE(check_time, MonotonicTime::min());
   follower.stop_thread();
 }
 
