@@ -20,6 +20,8 @@ static_assert(ring::get_record_footprint(1 + get_encoded_size(protocol::OpenOutp
               link::kLargeOutputRings.to_acceptor_bytes);
 // An engine that is replaying may not know a firm's key yet, so a refusal is not final.
 constexpr Duration kRetryInterval = std::chrono::milliseconds(50);
+// Each update visits all streams.
+constexpr Duration kCheckUpdateInterval = std::chrono::seconds(1);
 // After a network cut, an engine keeps the previous link for up to a few seconds. Its streams still
 // count against the key's limit, so the engine may refuse to resume them.
 constexpr Duration kMaxLinkOverlap = std::chrono::seconds(10);
@@ -76,6 +78,10 @@ std::size_t EngineChannel::poll_channel(MonotonicTime now, bool is_required) {
     overlap_end_time_ = now + kMaxLinkOverlap;
   }
   may_overlap_ = now < overlap_end_time_;
+  if (now >= check_update_time_) {
+    check_update_time_ = now + kCheckUpdateInterval;
+    update_membership_check();
+  }
   if (now >= retry_time_) {
     retry_time_ = now + kRetryInterval;
     retry_refused_streams();
@@ -103,12 +109,33 @@ EngineStatistics EngineChannel::get_statistics() const {
           .connect_error = failure ? describe_failure(*failure) : ""};
 }
 
+link::Credentials EngineChannel::make_credentials(const Slot& slot) const {
+  return config::make_credentials(config_, config::make_identity(slot.stream.get_source().reader),
+                                  slot.reader_key);
+}
+
+// The engines end the streams of a key that is no longer valid.
+void EngineChannel::update_membership_check() {
+  const Slot* slot = find_next_dialer();
+  if (slot == nullptr) return;
+  auto function = make_credentials(*slot).check_membership;
+  const std::lock_guard lock(membership_check_->mutex);
+  membership_check_->function = std::move(function);
+}
+
 void EngineChannel::dial_engine(const Slot& slot) {
   const auto config = config_->get_config();
   dialer_ = slot.stream.get_source().reader;
   const link::PeerIdentity identity = config::make_identity(dialer_);
-  const link::Credentials credentials = config::redirect_to_engines(
-      *config, config::make_credentials(config_, identity, slot.reader_key));
+  link::Credentials credentials = config::redirect_to_engines(*config, make_credentials(slot));
+  if (credentials.check_membership) {
+    const std::lock_guard lock(membership_check_->mutex);
+    membership_check_->function =
+        std::exchange(credentials.check_membership, [check = membership_check_](bool has_failed) {
+          const std::lock_guard check_lock(check->mutex);
+          return check->function(has_failed);
+        });
+  }
   if (channel_) return channel_->dial_with(credentials);
   // The credentials report only an address that differs from the initial one.
   link::ConnectorOptions options{

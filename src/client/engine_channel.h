@@ -1,5 +1,6 @@
 #pragma once
 
+#include <mutex>
 #include <optional>
 
 #include "client/merged_stream.h"
@@ -49,8 +50,17 @@ class EngineChannel {
   [[nodiscard]] EngineStatistics get_statistics() const;
 
  private:
+  // Checks the membership for the connector's thread, with the key of an active stream. The link
+  // outlives its dialer's key, with which the replicas would refuse the check.
+  struct MembershipCheck {
+    std::mutex mutex;
+    std::function<MonotonicTime(bool has_failed)> function;
+  };
+
   [[nodiscard]] link::Link* get_link() const { return channel_ ? channel_->get_link() : nullptr; }
   void dial_engine(const OutputStreamTable::Slot& slot);
+  [[nodiscard]] link::Credentials make_credentials(const OutputStreamTable::Slot& slot) const;
+  void update_membership_check();
   void drop_link();
   void send_open(OutputStreamTable::Slot& slot);
   // A stream of the firm whose id follows the dialer's, in cyclic order. Null without streams.
@@ -85,6 +95,8 @@ class EngineChannel {
   protocol::LogIndex durable_index_{};
   std::optional<ReplicaChannel> channel_;
   protocol::KeyOwner dialer_;
+  std::shared_ptr<MembershipCheck> membership_check_ = std::make_shared<MembershipCheck>();
+  MonotonicTime check_update_time_{};
   bool has_large_rings_ = false;
   MonotonicTime retry_time_{};
   // Until then, and as of the latest poll, the engine may still hold this reader's previous link.
