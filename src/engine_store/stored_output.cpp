@@ -66,15 +66,29 @@ std::optional<StoredOutput::BlockRead> StoredOutput::read_block(OutputId output_
   State state = State::kComplete;
   {
     const std::lock_guard lock(mutex_);
-    for (auto entry = indexes_.rbegin(); entry != indexes_.rend(); ++entry) {
-      const SegmentIndex& index = *entry->second;
+    const auto find_table = [&](const auto& entry) -> const Extent* {
+      const SegmentIndex& index = *entry.second;
       const auto table = std::ranges::lower_bound(index.tables, output_id, {}, &Extent::output_id);
-      if (index.name.last_index >= end_index || table == index.tables.end() ||
-          table->output_id != output_id)
-        continue;
-      if (table->end_sequence <= sequence) break;
+      return index.name.last_index < end_index && table != index.tables.end() &&
+                     table->output_id == output_id
+                 ? &*table
+                 : nullptr;
+    };
+    const auto starts_in_time = [&](const auto& entry) {
+      const Extent* table = find_table(entry);
+      return table != nullptr && table->first_sequence <= sequence;
+    };
+    // A reader of old output continues at its previous segment, instead of passing all newer ones.
+    auto entry = indexes_.find(cache.segment);
+    if (entry == indexes_.end() || !starts_in_time(*entry)) {
+      const auto found = std::find_if(indexes_.rbegin(), indexes_.rend(), starts_in_time);
+      entry = found == indexes_.rend() ? indexes_.begin() : std::prev(found.base());
+    }
+    for (; entry != indexes_.end() && !extent; ++entry) {
+      const Extent* table = find_table(*entry);
+      if (table == nullptr || table->end_sequence <= sequence) continue;
       extent = *table;
-      segment = index.name.first_index;
+      segment = entry->first;
     }
     if (const auto found = states_.find(segment); found != states_.end()) state = found->second;
   }
@@ -85,7 +99,7 @@ std::optional<StoredOutput::BlockRead> StoredOutput::read_block(OutputId output_
     const std::optional<ByteVector> table = read_object(path, extent->offset, extent->object);
     if (!table)
       return BlockRead{{extent->first_sequence, extent->end_sequence, {}}, segment, state};
-    cache = {extent->object, decode_list<Extent>(*table)};
+    cache = {extent->object, decode_list<Extent>(*table), segment};
   }
   const Extent& block =
       *std::ranges::upper_bound(cache.blocks, sequence, {}, &Extent::end_sequence);

@@ -14,6 +14,8 @@ namespace slotlog::engine {
 struct TableCache {
   ObjectDigest table;
   std::vector<Extent> blocks;
+  // The first index of its segment.
+  std::uint64_t segment = 0;
 };
 
 // The indexes of a directory's listed segments, through which it finds an output's messages.

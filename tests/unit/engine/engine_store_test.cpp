@@ -39,6 +39,19 @@ class EngineStoreTest : public EngineTest {
   std::optional<EngineStore> store_;
 };
 
+TEST_F(EngineStoreTest, ReaderFindsTheSameBlockFromEveryPreviousSegment) {
+  for (const std::uint64_t index : {200, 300, 500}) store_interval(index);
+  const std::array<std::uint64_t, 7> expected_segments{0, 101, 101, 201, 401, 401, 0};
+  for (std::uint64_t previous = 1; previous <= 6; ++previous) {
+    for (std::uint64_t sequence = 1; sequence <= 6; ++sequence) {
+      TableCache cache;
+      static_cast<void>(store_->get_output().read_block(0, previous, UINT64_MAX, cache));
+      const auto read = store_->get_output().read_block(0, sequence, UINT64_MAX, cache);
+      EXPECT_EQ(read ? read->segment : 0, expected_segments.at(sequence));
+    }
+  }
+}
+
 TEST_F(EngineStoreTest, NoByteLimitCutsIntoThePreviousDay) {
   DayHistory days;
   const auto trim_output = [&] {
