@@ -128,7 +128,10 @@ class GatewayUserCommand final : public SharedStateCommand {
   admin::Json wait_for_gateways(admin::MarketClient& market,
                                 const protocol::GatewayUserChange& change) const {
     if (!change.disconnects) return {};
-    market.run_step([this](const admin::OperatorClient& client) {
+    market.run_step([&](admin::OperatorClient& client) {
+      // A partition that never had the user logs no disconnection for the gateways to confirm.
+      if (client.query_gateway_user(change.name, {}).gateway_user == protocol::GatewayUser{})
+        return;
       gateway::wait_for_disconnection(client, ignores_unreachable_gateways_);
     });
     return {};

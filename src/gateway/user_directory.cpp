@@ -76,7 +76,8 @@ std::optional<protocol::RegistryState> UserDirectory::run_query(protocol::Gatewa
 }
 
 UserDirectory::UserDirectory(config::ClusterConfig config)
-    : config_(std::move(config)), partition_count_(config::count_partitions(config_.directory)) {}
+    : config_(std::move(config)),
+      partition_count_(config::count_partitions(config::get_market_directory(config_))) {}
 
 std::optional<protocol::GatewayDisconnection> UserDirectory::find_disconnection(
     protocol::LogIndex index, Duration timeout) {

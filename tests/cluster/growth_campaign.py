@@ -216,7 +216,9 @@ def test_routes(cluster: Cluster, table: GrowthTable) -> None:
     for addition in list_additions(8000):
         path.write_text("".join(f"KEY{key},{key % 2}\n" for key in addition))
         table.time_command("move-keys", "--file", path)
+        table.time_command("halt")
         table.time_command("close-day")
+        table.time_command("resume")
         table.time_command("routes")
         table.time_command("status")
         table.time_command("submit", "--firm", 0, "--key", "KEY1", stdin="order\n")
