@@ -8,7 +8,10 @@ its buffer to that disk. The same held for a shutdown, a restart with room for m
 Stopping the control thread last would cover only the first half, because the listener belongs to the `Replica` object that is then rebuilt. `InterimStatus` instead takes over the
 endpoints before the other threads stop, and keeps them until the next `Replica` listens. It must allow every role and defer to an outdated key directory, because a client
 takes a refused role for permanent. At a process's first start it begins once the storage has taken its lock, which shows that no other copy has the endpoints. It then knows
-only the operator keys of `cluster.toml`, which is safe for a minimal status.
+only the operator keys of `cluster.toml`, which is safe for an answer that only says `starting`.
+
+Our first version gave the usual minimal status on the usual socket. But `replace-node` takes a reachable replica that is not `recovering` for one with its state, and `up` takes the socket
+for a finished start. So that answer is not `reachable`, and has a socket of its own.
 
 ## A hung `cluster.toml`
 

@@ -172,7 +172,8 @@ Json parse_node_status(std::uint32_t id, std::string_view text) {
   ShapeCheck check;
   const Json answer = Json::sax_parse(text, &check) ? Json::parse(text) : Json();
   if (!answer.is_object()) return make_unreachable_status(id, "the node's answer is malformed");
-  Json status{{"id", id}, {"reachable", true}};
+  // A starting replica serves nothing, and does not know yet whether it has its state.
+  Json status{{"id", id}, {"reachable", get_field(answer, "state") != "starting"}};
   for (const auto& [key, value] : answer.items()) status.emplace(key, Json(value));
   return status;
 }

@@ -7,6 +7,7 @@
 #include "config/membership.h"
 #include "config/membership_follower.h"
 #include "config/membership_store.h"
+#include "config/start_socket.h"
 #include "link/handshake/connector.h"
 #include "link/polling_loop.h"
 #include "protocol/codec.h"
@@ -29,6 +30,16 @@ struct QueryOptions {
   Duration view_change_timeout{};
 };
 
+link::Endpoint select_endpoint(const config::ClusterConfig& config, const link::PeerIdentity& node) {
+  link::Endpoint endpoint = config::get_connect_endpoint(config, link::Role::kOperator, node);
+  const std::filesystem::path start_path = config::get_start_socket_path(config, node);
+  std::error_code ignored;
+  if (std::holds_alternative<link::UnixEndpoint>(endpoint) && exists(start_path, ignored)) {
+    endpoint = link::UnixEndpoint{start_path};
+  }
+  return endpoint;
+}
+
 // The status requests to one node.
 class NodeQuery {
  public:
@@ -37,7 +48,7 @@ class NodeQuery {
       : node_(node),
         poller_(&poller),
         connector_(credentials,
-                   {.endpoint = config::get_connect_endpoint(config, link::Role::kOperator, node),
+                   {.endpoint = select_endpoint(config, node),
                     .peer = node,
                     .on_attempt_finished = [&poller] { poller.wake(); }}) {}
 

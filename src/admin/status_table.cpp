@@ -18,7 +18,9 @@ std::string format_name(std::string_view role, const Json& node) {
 
 Row make_replica_row(const Json& replica) {
   Row row{format_name("replica", replica)};
-  if (replica["reachable"] != true) return {row.front(), "unreachable"};
+  if (replica["reachable"] != true) {
+    return {row.front(), get_field(replica, "state") == "starting" ? "starting" : "unreachable"};
+  }
   for (const char* key : {"state", "path", "view", "leader", "members", "first_index",
                           "committed_index", "durable_index", "view_change_count"}) {
     row.push_back(format_value(get_field(replica, key)));

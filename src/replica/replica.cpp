@@ -8,6 +8,7 @@
 #include "base/shutdown_signal.h"
 #include "config/key_file.h"
 #include "config/link_setup.h"
+#include "config/start_socket.h"
 #include "config/storage_options.h"
 #include "replica/fencing.h"
 #include "replica/lane/lane_stage.h"
@@ -255,11 +256,11 @@ std::optional<Epoch> Replica::stop_and_get_epoch() {
 
 void Replica::start_interim_status() {
   if (interim_status_->has_value()) return;
-  interim_status_->emplace(
-      *config_,
-      config::make_credentials(*config_, {link::Role::kReplica, get_value(id_)}, secret_key_),
-      std::make_shared<const protocol::Registry>(),
-      format_minimal_status(consensus::Membership::kNonMember, std::nullopt, "reading its files"));
+  const link::PeerIdentity identity{link::Role::kReplica, get_value(id_)};
+  interim_status_->emplace(*config_, config::make_credentials(*config_, identity, secret_key_),
+                           std::make_shared<const protocol::Registry>(),
+                           R"({"state":"starting","reason":"reading its files"})",
+                           config::get_start_socket_path(*config_, identity));
 }
 
 link::Credentials Replica::take_over_endpoints() {
@@ -276,7 +277,7 @@ void Replica::stop_threads(std::string_view reason) {
       interim_status_->emplace(
           *config_, keys_.make_credentials(id_), channels_.registry.get_registry(),
           format_minimal_status(is_recovering ? kRecovering : kNonMember,
-                                storage_.get_status().disk_space.level, reason));
+                                storage_.get_status().disk_space.level, reason), config::get_socket_path(*config_, {link::Role::kReplica, get_value(id_)}));
     } catch (const std::system_error& error) {
       spdlog::warn("cannot answer `status` while {}: {}", reason, error.what());
     }

@@ -19,11 +19,12 @@ def test_replica_answers_while_it_reads_its_files(cluster: Cluster) -> None:
     block_path.touch()
     cluster.start_preloaded_node("replica-1", "file_faults", SLOTLOG_BLOCK_FILE=block_path,
                                  SLOTLOG_BLOCKED_STATS="*/replica-1/data/segments*")
-    status = cluster.get_replica_status(1, accepts_minimal=True)
-    assert (status["reason"], status["disk_level"]) == ("reading its files", None)
+    status = {"id": 1, "reachable": False, "state": "starting", "reason": "reading its files"}
+    wait_until(lambda: cluster.get_status()["replicas"][1] == status, "replica-1 answers")
+    assert not (cluster.directory / "run" / "replica-1.sock").exists()
     second_copy = cluster.run_command("replica", "--id", 1)
     assert second_copy.returncode != 0 and "running" in second_copy.stderr
-    assert cluster.get_replica_status(1, accepts_minimal=True) == status
+    wait_until(lambda: "starting" in cluster.read_output("status"), "replica-1 still answers")
     block_path.unlink()
     cluster.wait_until_healthy()
 

@@ -23,12 +23,13 @@ link::Credentials restrict_to_operators(link::Credentials credentials,
 // A refusal of a role, or of a key by a current directory, would be permanent.
 link::ListenerOptions make_listener_options(const config::ClusterConfig& config,
                                             const link::PeerIdentity& identity,
-                                            link::Poller& poller) {
+                                            const std::filesystem::path& socket_path, link::Poller& poller) {
   link::ListenerOptions options{
       .endpoints = config::prepare_listen_endpoints(config, identity),
       .on_link_ready = [&poller] { poller.wake(); },
       .get_key_time = [](const link::PeerIdentity& /*peer*/) { return MonotonicTime::min(); },
       .network = config::make_network_options(config.settings)};
+  options.endpoints.front() = link::UnixEndpoint{socket_path};
   for (std::size_t role = 0; role < link::kRoleCount; ++role) {
     options.allowed_roles.push_back(static_cast<Role>(role));
   }
@@ -39,10 +40,10 @@ link::ListenerOptions make_listener_options(const config::ClusterConfig& config,
 
 InterimStatus::InterimStatus(const config::ClusterConfig& config,
                              const link::Credentials& credentials, RegistryPointer registry,
-                             std::string json)
+                             std::string json, const std::filesystem::path& socket_path)
     : json_(std::move(json)),
       listener_(restrict_to_operators(credentials, config, std::move(registry)),
-                make_listener_options(config, credentials.identity, thread_.get_poller())) {
+                make_listener_options(config, credentials.identity, socket_path, thread_.get_poller())) {
   thread_.add_stage(*this);
   thread_.start_thread();
 }

@@ -245,13 +245,13 @@ Json make_health_json(const StatusReport& report) {
 }  // namespace
 
 std::string format_minimal_status(consensus::Membership membership,
-                                  std::optional<storage::DiskLevel> disk_level,
+                                  storage::DiskLevel disk_level,
                                   std::string_view reason, bool lacks_certified_batches) {
   Json json{{"state", get_membership_name(membership)},
             {"minimal", true},
             {"live", false},
             {"reason", reason},
-            {"disk_level", disk_level ? Json(get_disk_level_name(*disk_level)) : Json()}};
+            {"disk_level", get_disk_level_name(disk_level)}};
   if (lacks_certified_batches) json["lacks_certified_batches"] = true;
   return json.dump();
 }

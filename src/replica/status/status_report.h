@@ -48,8 +48,7 @@ std::string format_status_json(const StatusReport& report, std::size_t max_size)
 
 // The same for a replica that does not serve. It says nothing about the log, the firms or the
 // peers.
-std::string format_minimal_status(consensus::Membership membership,
-                                  std::optional<storage::DiskLevel> disk_level,
+std::string format_minimal_status(consensus::Membership membership, storage::DiskLevel disk_level,
                                   std::string_view reason, bool lacks_certified_batches = false);
 
 // The Prometheus text format.
