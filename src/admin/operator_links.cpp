@@ -49,6 +49,7 @@ OperatorLinks::OperatorLinks(const config::ClusterConfig& config,
                            {credentials,
                             {.endpoint = config::get_connect_endpoint(config, identity.role, node),
                              .peer = node,
+                             .watches_credentials = true,
                              .on_attempt_finished = [this] { poller_.wake(); }}}});
     }
   }
@@ -159,6 +160,11 @@ std::size_t OperatorLinks::poll_channel(Channel& channel, Answers& answers) {
   if (std::unique_ptr<link::Link> link = channel.connector.take_link()) {
     poller_.add_link(*link);
     channel.link = std::move(link);
+  }
+  // A replaced replica may keep its link open, and must not vote beside its successor.
+  if (channel.link && channel.connector.is_link_outdated()) {
+    channel.link.reset();
+    answers[channel.replica].reset();
   }
   const std::optional<ByteSpan> record =
       channel.link ? channel.link->receive(read_buffer_) : std::nullopt;

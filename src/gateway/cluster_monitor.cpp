@@ -42,8 +42,10 @@ void ClusterMonitor::run_pass() {
     }
     return;
   }
-  // Also after a failed query, so that connections outlast a missing gateway key.
+  // Connections outlast a missing or refused gateway key, but a timeout confirms nothing.
+  const bool confirms_users = disconnection || !last_error_.empty();
   for (GroupQueues& group : *queues_) {
+    if (!confirms_users) break;
     group.monitor_to_orders.post_task(
         [query_time](OrderStage& stage) { stage.confirm_users(query_time); });
     group.monitor_to_orders.flush_tasks();

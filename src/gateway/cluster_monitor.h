@@ -36,6 +36,7 @@ class ClusterMonitor {
   protocol::LogIndex disconnection_index_{};
   // How many of those tasks the order stages have yet to run.
   std::atomic<std::size_t> pending_task_count_ = 0;
+  // Of the latest query; empty after an answer or a timeout.
   std::string last_error_;
   link::Epoll sleep_epoll_;
 };

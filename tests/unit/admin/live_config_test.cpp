@@ -9,10 +9,13 @@
 
 #include "admin/cluster_creation.h"
 #include "admin/key_change.h"
+#include "admin/operator_links.h"
 #include "base/errors.h"
 #include "config/config_file.h"
 #include "config/key_file.h"
 #include "config/layout.h"
+#include "config/link_setup.h"
+#include "link/handshake/listener.h"
 
 namespace slotlog::admin {
 namespace {
@@ -105,6 +108,31 @@ TEST_F(LiveConfigTest, InvalidSignatureIsRefusedWhileTheFileHangs) {
   const std::fstream writer(path);
   EXPECT_FALSE(result.get());
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_result), "has_result");
+}
+
+TEST_F(LiveConfigTest, OperatorLeavesAReplacedReplicaThatKeepsItsLink) {
+  using namespace std::chrono_literals;
+  link::Listener listener(config::load_credentials(config_, kIdentity),
+                          {.endpoints = config::prepare_listen_endpoints(config_, kIdentity),
+                           .allowed_roles = {link::Role::kOperator}});
+  const link::PeerIdentity identity{link::Role::kOperator, 0};
+  OperatorLinks links(config_, identity, {config::load_secret_key(config_, identity)});
+  const auto query_until = [&](const auto& condition) {
+    const MonotonicTime deadline = MonotonicTime::clock::now() + 60s;
+    while (!condition() && MonotonicTime::clock::now() < deadline) {
+      EXPECT_THROW(links.query_registry({}, MonotonicTime::clock::now() + 20ms),
+                   std::runtime_error);
+    }
+    return condition();
+  };
+  std::unique_ptr<link::Link> link;
+  ASSERT_TRUE(query_until([&] {
+    // The other link is that of a check of the membership.
+    if (!link || link->get_link_index() != 0) link = listener.take_link();
+    return link && link->get_link_index() == 0;
+  }));
+  replace_key();
+  EXPECT_TRUE(query_until([&] { return link->is_closed(); }));
 }
 
 TEST_F(LiveConfigTest, NoNodeCanTakeAFormerKey) {
