@@ -30,7 +30,8 @@ struct QueryOptions {
   Duration view_change_timeout{};
 };
 
-link::Endpoint select_endpoint(const config::ClusterConfig& config, const link::PeerIdentity& node) {
+link::Endpoint select_endpoint(const config::ClusterConfig& config,
+                               const link::PeerIdentity& node) {
   link::Endpoint endpoint = config::get_connect_endpoint(config, link::Role::kOperator, node);
   const std::filesystem::path start_path = config::get_start_socket_path(config, node);
   std::error_code ignored;
@@ -47,10 +48,9 @@ class NodeQuery {
             const link::PeerIdentity& node, link::Poller& poller)
       : node_(node),
         poller_(&poller),
-        connector_(credentials,
-                   {.endpoint = select_endpoint(config, node),
-                    .peer = node,
-                    .on_attempt_finished = [&poller] { poller.wake(); }}) {}
+        connector_(credentials, {.endpoint = select_endpoint(config, node),
+                                 .peer = node,
+                                 .on_attempt_finished = [&poller] { poller.wake(); }}) {}
 
   // Returns whether the query is finished.
   bool poll_result(ring::ReadBuffer& scratch) {

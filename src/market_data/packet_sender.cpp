@@ -69,12 +69,16 @@ PacketSender::PacketSender(const PublisherOptions& options) : options_(options) 
       throw_system_error("find a route to " + name);
     }
     if (destinations_.empty()) source_address_ = source;
-    destinations_.push_back({name, address, open_sending_socket(address, options)});
+    destinations_.push_back({name, endpoint, address, open_sending_socket(address, options)});
   }
 }
 
-// The socket holds the interface's index, which changes if the interface is created again.
+// The socket, and an IPv6 address with a scope, hold the interface's index, which changes if the
+// interface is created again. Only a numeric address has a scope, so no name server is asked.
 void PacketSender::reopen_socket(Destination& destination) const try {
+  if (destination.endpoint.host.find('%') != std::string::npos) {
+    destination.address = link::resolve_endpoint(destination.endpoint);
+  }
   destination.socket = open_sending_socket(destination.address, options_);
 } catch (const std::runtime_error& error) {
   spdlog::debug("cannot reopen the socket to {}: {}", destination.name, error.what());

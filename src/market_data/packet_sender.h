@@ -26,6 +26,7 @@ class PacketSender {
  private:
   struct Destination {
     std::string name;
+    link::NetworkEndpoint endpoint;
     link::SocketAddress address;
     FileDescriptor socket;
     std::uint64_t dropped_count = 0;

@@ -277,7 +277,8 @@ void Replica::stop_threads(std::string_view reason) {
       interim_status_->emplace(
           *config_, keys_.make_credentials(id_), channels_.registry.get_registry(),
           format_minimal_status(is_recovering ? kRecovering : kNonMember,
-                                storage_.get_status().disk_space.level, reason), config::get_socket_path(*config_, {link::Role::kReplica, get_value(id_)}));
+                                storage_.get_status().disk_space.level, reason),
+          config::get_socket_path(*config_, {link::Role::kReplica, get_value(id_)}));
     } catch (const std::system_error& error) {
       spdlog::warn("cannot answer `status` while {}: {}", reason, error.what());
     }

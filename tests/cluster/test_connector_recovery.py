@@ -133,15 +133,18 @@ assert requests.recv(2000) == packet
 
 
 @on_shared_memory
-def test_feed_resumes_on_an_interface_that_is_created_again(cluster: Cluster,
-                                                            network: Network) -> None:
+@pytest.mark.parametrize("destination", ["233.252.0.1:16000 --interface feed0",
+                                         "[ff02::1234%feed0]:16000"], ids=["interface", "scope"])
+def test_feed_resumes_on_an_interface_that_is_created_again(cluster: Cluster, network: Network,
+                                                            destination: str) -> None:
     def run_ip(arguments: str) -> str:
         return subprocess.run([*prefix, "ip", *arguments.split()], check=True, text=True,
                               capture_output=True).stdout
 
     def create_interface() -> None:
         for arguments in ("link add feed0 type veth peer name feed1", "link set feed1 up",
-                          "address add 192.0.2.1/24 dev feed0", "link set feed0 up"):
+                          "address add 192.0.2.1/24 dev feed0", "link set feed0 up",
+                          "address add fe80::1/64 dev feed0 nodad"):
             run_ip(arguments)
 
     start_exchange(cluster)
@@ -149,7 +152,7 @@ def test_feed_resumes_on_an_interface_that_is_created_again(cluster: Cluster,
     create_interface()
     publisher = cluster.start_process("publisher", [
         *prefix, cluster.program, "market-data", cluster.directory, "--stream", "itch", "--to",
-        "233.252.0.1:16000", "--interface", "feed0", "--heartbeat-interval", 0.01])
+        *destination.split(), "--heartbeat-interval", 0.01])
     wait_until(publisher.read_stdout, "the publisher is ready")
     run_ip("link delete feed0")
     wait_until(lambda: "cannot send" in publisher.read_stderr(), "the publisher reports the loss")

@@ -23,7 +23,8 @@ link::Credentials restrict_to_operators(link::Credentials credentials,
 // A refusal of a role, or of a key by a current directory, would be permanent.
 link::ListenerOptions make_listener_options(const config::ClusterConfig& config,
                                             const link::PeerIdentity& identity,
-                                            const std::filesystem::path& socket_path, link::Poller& poller) {
+                                            const std::filesystem::path& socket_path,
+                                            link::Poller& poller) {
   link::ListenerOptions options{
       .endpoints = config::prepare_listen_endpoints(config, identity),
       .on_link_ready = [&poller] { poller.wake(); },
@@ -42,8 +43,9 @@ InterimStatus::InterimStatus(const config::ClusterConfig& config,
                              const link::Credentials& credentials, RegistryPointer registry,
                              std::string json, const std::filesystem::path& socket_path)
     : json_(std::move(json)),
-      listener_(restrict_to_operators(credentials, config, std::move(registry)),
-                make_listener_options(config, credentials.identity, socket_path, thread_.get_poller())) {
+      listener_(
+          restrict_to_operators(credentials, config, std::move(registry)),
+          make_listener_options(config, credentials.identity, socket_path, thread_.get_poller())) {
   thread_.add_stage(*this);
   thread_.start_thread();
 }

@@ -13,7 +13,8 @@ class InterimStatus final : private Stage {
  public:
   // `credentials` are the replica's; `registry` decides the operators' keys.
   InterimStatus(const config::ClusterConfig& config, const link::Credentials& credentials,
-                RegistryPointer registry, std::string json, const std::filesystem::path& socket_path);
+                RegistryPointer registry, std::string json,
+                const std::filesystem::path& socket_path);
   ~InterimStatus() override { thread_.stop_thread(); }
 
  private:

@@ -244,8 +244,7 @@ Json make_health_json(const StatusReport& report) {
 
 }  // namespace
 
-std::string format_minimal_status(consensus::Membership membership,
-                                  storage::DiskLevel disk_level,
+std::string format_minimal_status(consensus::Membership membership, storage::DiskLevel disk_level,
                                   std::string_view reason, bool lacks_certified_batches) {
   Json json{{"state", get_membership_name(membership)},
             {"minimal", true},
