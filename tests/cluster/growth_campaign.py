@@ -169,7 +169,8 @@ def test_snapshots_and_output_files(cluster: Cluster, table: GrowthTable) -> Non
         with table.time_step("writing the added output files"):
             table.run_command("submit", "--firm", 1, stdin="order\n" * 10 * len(addition))
             table.run_command("snapshot", "--timeout", STEP_TIMEOUT_SECONDS)
-        assert len(list(cluster.directory.glob("replica-0/engine/output/*.output"))) >= addition.stop
+        output_paths = list(cluster.directory.glob("replica-0/engine/output/*.output"))
+        assert len(output_paths) >= addition.stop
         table.time_command("snapshot")
         table.time_command("tail", "--firm", 0, "--output", "--from", 1, name="tail --output")
         table.time_command("export", "--firm", 0, "--output",

@@ -17,7 +17,7 @@ def test_gateway_serves_an_added_partition_that_never_had_a_removed_user(cluster
     cluster.read_output("add-partition", "--partition", 2)
     market.start_partitions(2)
     gateway = cluster.nodes["gateway"] = cluster.start_command("gateway", "--port", 0)
-    wait_until(lambda: all(partition["gateways"] for partition in cluster.get_status()["partitions"]),
+    wait_until(lambda: all(item["gateways"] for item in cluster.get_status()["partitions"]),
                "the gateway reports in each partition")
     cluster.read_output("gateway-user", "OLD", "--remove")
     assert "lacked" not in gateway.read_stderr()

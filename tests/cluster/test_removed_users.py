@@ -27,8 +27,8 @@ def pause_gateway_with_a_user(cluster: Cluster) -> tuple[Gateway, Connection]:
 
 def test_paused_gateway_holds_orders_while_its_query_times_out(cluster: Cluster) -> None:
     gateway, connection = pause_gateway_with_a_user(cluster)
-    wait_until(lambda: [row["state"] for row in cluster.get_status()["gateways"]] == ["unreachable"],
-               "the gateway is unreachable")
+    wait_until(lambda: [row["state"] for row in cluster.get_status()["gateways"]]
+               == ["unreachable"], "the gateway is unreachable")
     cluster.read_output("gateway-user", "GONE", "--remove", "--ignore-unreachable-gateways")
     connection.send_orders(format_enter_order(2))
     for node in REPLICAS:

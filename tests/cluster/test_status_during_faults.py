@@ -1,8 +1,5 @@
 """`status` answers while a node waits for its files, and while no host answers."""
 
-import json
-import time
-
 import pytest
 
 from harness.cluster import NODES, Cluster
