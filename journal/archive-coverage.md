@@ -31,16 +31,6 @@ disk's headroom. A faulty replica can keep that much in use. Entries that both p
 A damaged segment that no peer repairs still expires. Everything that is readable in it is archived first, the gap is recorded, and a backfill keeps asking for it.
 Keeping the file would stop all later trimming, and so the replica, for bytes that are lost already.
 
-## A clock that stays ahead
-
-One replica cannot tell a clock that is ahead from a long downtime, and the log's timestamps follow two wrong clocks.
-
-| Option | Why not |
-|---|---|
-| Count only running time, stored on the disk | A cluster that runs 8 hours a day would keep three times its retention, and old segments have no such time |
-| Ignore the longest interval between two segments | With a retention of one day, every restart would ignore the night, and double the disk use |
-| Ignore each interval above 4 days, or above twice the retention | Chosen. A smaller step still advances expiry by its own size |
-
 ## The only copy of converted output
 
 Nothing can confirm a message that one engine alone holds once the log is trimmed. That engine now stays `lagging` and names the entries, so `wait-healthy` fails

@@ -20,7 +20,6 @@ Neither is built or tested.
 
 | Case | Fix | Cost |
 |---|---|---|
-| A clock that is a little ahead at boot expires segments early | Store the monotonic run time, and count only that as a segment's age | A downtime no longer counts, so segments stay that much longer |
 | A command within the standby's lag is void after a failover | An option with which a command reports success only once the standby has its entry | Each such command waits for the standby, and has an unknown outcome while that is down. It cannot be the default, because the replicas do not know whether a standby should exist |
 
 ## A client that is not polled during a halt
@@ -63,6 +62,6 @@ So a lying leader can combine two silences that reach their timeouts that close 
 | Suspicion | Result |
 |---|---|
 | A repeated `recover --export --partition` overwrites partition 0's excerpt | [Reproduced and fixed](bugs/bug-repeated-export-overwrites-other-partition.md) |
-| Restarts postpone the expiry by age | Reproduced in `Retention.ReplicaThatRestartsOftenExpiresRarelyClosedSegments`. It needs segments that close less often than twice `retention_seconds`, and runs shorter than that setting. It only keeps data, and counting such intervals would let a wrong clock delete it |
+| Restarts postpone the expiry by age | [Reproduced and fixed](segment-ages.md) |
 | `kClosed` without a close entry, if an open's acknowledgments were lost | Refuted by reading. `send_open()` ends the session only before its first open, or once two replicas report another open of its generation or a later one. No session of that client is open in the log then |
 | `read_engine_history()` ignores `kChangeMembership` | Refuted by reading. It passes every command and its message to `Registry::apply_command()`, which retires the engine |

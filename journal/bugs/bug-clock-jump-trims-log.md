@@ -7,10 +7,9 @@ entries that were seconds old.
 
 **Cause.** Retention compared file times with the raw wall clock.
 
-**Fix.** A segment that this process closed ages by the monotonic clock. An older one counts from the later of
-its file time and its last timestamp, and `RetentionClock` counts the downtime only after 15 minutes. Cost:
-expiry is up to that late after a start. A clock that is ahead at boot and stays so for longer is
-indistinguishable from a long downtime, so [neither counts](../archive-coverage.md#a-clock-that-stays-ahead).
+**Fix.** A segment ages [only by the monotonic clock](../segment-ages.md), and the replica stores the ages. A first fix counted the downtime after 15 minutes of running, and
+no interval above twice the retention. A clock that was a little ahead at boot still expired segments early, and frequent restarts postponed the expiry for ever.
 
 **Tests.** `test_clock_that_is_ahead_trims_nothing` in `tests/cluster/test_retained_copies.py`.
-`Retention.AgeLimitRemovesOnlyOldSegments` now polls until the first removal, and asserts the same files.
+`Retention.ClockThatStaysSlightlyAheadExpiresNothing`, `Retention.ReplicaThatRestartsOftenExpiresRarelyClosedSegments` and `SegmentAgesTest`.
+`Retention.AgeLimitRemovesOnlyOldSegments` advances the monotonic time, where it had set file times, and asserts the same files.

@@ -28,6 +28,8 @@ enum class ManifestSection : std::uint32_t {
   kArchiveGaps = 7,
   // See archive_writer_location.h.
   kArchiveWriterLocation = 8,
+  // See SegmentAges.
+  kSegmentAges = 9,
   // See engine::Manifest.
   kEngineFiles = 16,
 };

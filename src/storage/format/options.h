@@ -29,7 +29,7 @@ struct Owner {
 struct RetentionOptions {
   // Newer closed segments hold at least this much.
   std::uint64_t bytes = 0;
-  // Since the last write to the file.
+  // See SegmentAges.
   std::chrono::seconds max_age{};
   // Unless empty, a segment is removed only after this shell command has succeeded for it.
   std::string archive_command;

@@ -14,56 +14,46 @@ constexpr Duration kPeerHoldDuration = 5s;
 constexpr Duration kRepairHoldDuration = 30s;
 // Covers the download of one segment.
 constexpr Duration kPeerBackfillHoldDuration = 10s;
-// Longer than a weekend with a holiday.
-constexpr std::chrono::days kMaxCountedInterval{4};
 // Bounds the space that a faulty peer can keep in use: about 30 s of the log at full load.
 constexpr std::uint64_t kMaxHeldBytes = std::uint64_t{8} << 30;
 
 }  // namespace
 
 RetentionPolicy::RetentionPolicy(const Options& options, SegmentCatalog& catalog)
-    : options_(&options),
-      catalog_(&catalog),
-      clock_(make_wall_time(catalog.get_durable_point().tip.timestamp_ns),
-             options.retention.max_age) {}
+    : options_(&options), catalog_(&catalog), ages_(options) {}
 
 void RetentionPolicy::update_segments(MonotonicTime now) {
-  if (!open_segment_) return list_all_segments(now);
-  while (const auto next = catalog_->find_next_segment(*open_segment_)) {
-    byte_count_ += segments_.emplace_back(read_segment(*open_segment_, *next, now)).size;
+  if (!open_segment_) list_all_segments();
+  while (const auto next = catalog_->find_next_segment(open_segment_.value())) {
+    byte_count_ += segments_.emplace_back(read_segment(*open_segment_, *next)).size;
     open_segment_ = next;
   }
+  ages_.add_close(open_segment_->first_index, now);
+  ages_.poll_store(now);
 }
 
-void RetentionPolicy::list_all_segments(MonotonicTime now) {
+void RetentionPolicy::list_all_segments() {
   std::deque<ClosedSegment> segments;
   SegmentId id = catalog_->get_first_segment();
   for (const SegmentId earlier : list_segments(options_->data_directory)) {
-    if (earlier < id) segments.push_back(read_segment(earlier, id, now));
+    if (earlier < id) segments.push_back(read_segment(earlier, id));
   }
   while (const auto next = catalog_->find_next_segment(id)) {
-    segments.push_back(read_segment(id, *next, now));
+    segments.push_back(read_segment(id, *next));
     id = *next;
   }
   byte_count_ = 0;
-  for (ClosedSegment& segment : segments) {
-    const auto known = std::ranges::lower_bound(segments_, segment.end, {}, &ClosedSegment::end);
-    const bool is_known = known != segments_.end() && known->end == segment.end;
-    if (is_known) segment.list_time = known->list_time;
-    if (is_known && known->id == segment.id) segment.close_time = known->close_time;
-    segment.was_closed_earlier = !is_known || known->was_closed_earlier;
-    byte_count_ += segment.size;
-  }
+  for (const ClosedSegment& segment : segments) byte_count_ += segment.size;
   segments_ = std::move(segments);
   open_segment_ = id;
 }
 
-ClosedSegment RetentionPolicy::read_segment(SegmentId id, SegmentId next, MonotonicTime now) {
+ClosedSegment RetentionPolicy::read_segment(SegmentId id, SegmentId next) {
   const std::filesystem::path path = catalog_->get_path(id);
   std::error_code error;
   const std::uint64_t size = std::filesystem::file_size(path, error);
   if (error) catalog_->mark_damaged(id);
-  ClosedSegment segment{id, next, next, error ? 0 : size, now};
+  ClosedSegment segment{id, next, next, error ? 0 : size};
   if (id < catalog_->get_first_segment()) {
     SegmentReader reader;
     reader.open_segment(path);
@@ -75,48 +65,9 @@ ClosedSegment RetentionPolicy::read_segment(SegmentId id, SegmentId next, Monoto
   return segment;
 }
 
-// The later of the file's time and the last batch's timestamp, because either clock may have been
-// behind. A time in the future is ignored.
-std::optional<WallTime> RetentionPolicy::read_close_time(const ClosedSegment& segment) const {
-  std::optional<WallTime> close_time;
-  const auto add_time = [&](WallTime time) {
-    if (time <= std::chrono::system_clock::now() && time > close_time) close_time = time;
-  };
-  std::error_code error;
-  const auto file_time = std::filesystem::last_write_time(catalog_->get_path(segment.id), error);
-  if (!error) add_time(std::chrono::file_clock::to_sys(file_time));
-  if (const auto tip = find_segment_parent(*catalog_, segment.end)) {
-    add_time(make_wall_time(tip->timestamp_ns));
-  }
-  return close_time;
-}
-
-const std::optional<WallTime>& RetentionPolicy::load_close_time(ClosedSegment& segment) const {
-  if (segment.was_closed_earlier && !segment.close_time) {
-    segment.close_time = read_close_time(segment);
-  }
-  return segment.close_time;
-}
-
-// A clock that stays ahead looks like a long interval in which no segment was closed, so such an
-// interval does not count.
-bool RetentionPolicy::is_beyond_age(std::size_t number, MonotonicTime now) {
+bool RetentionPolicy::is_beyond_age(protocol::LogIndex end_index, MonotonicTime now) const {
   const std::chrono::seconds max_age = options_->retention.max_age;
-  if (max_age.count() == 0) return false;
-  const Duration listed_duration = now - segments_[number].list_time;
-  if (listed_duration > max_age) return true;
-  std::optional<WallTime> time = load_close_time(segments_[number]);
-  if (!time || clock_.get_age(*time, now) <= max_age) return false;
-  const Duration max_interval = std::min<std::chrono::seconds>(2 * max_age, kMaxCountedInterval);
-  Duration age{};
-  while (++number < segments_.size() && age <= max_age) {
-    const std::optional<WallTime>& next_time = load_close_time(segments_[number]);
-    if (next_time <= time) continue;
-    if (*next_time - *time <= max_interval) age += *next_time - *time;
-    time = next_time;
-  }
-  const Duration last_age = std::max(clock_.get_age(*time, now), Duration{});
-  return age + (last_age - listed_duration <= max_interval ? last_age : listed_duration) > max_age;
+  return max_age.count() != 0 && ages_.get_age(end_index, now) > max_age;
 }
 
 bool RetentionPolicy::has_log_start_expired(MonotonicTime now) const {
@@ -124,17 +75,11 @@ bool RetentionPolicy::has_log_start_expired(MonotonicTime now) const {
   const SegmentId first = catalog_->get_first_segment();
   std::uint64_t log_bytes = 0;
   for (const ClosedSegment& segment : segments_) log_bytes += segment.id < first ? 0 : segment.size;
-  if (limits.bytes != 0 && log_bytes >= limits.bytes) return true;
-  // The chain proves the first batch's timestamp, but not that of a start that a peer has named.
-  SegmentReader reader;
-  reader.open_segment(catalog_->get_path(first));
-  ByteSpan records = reader.read_next_records(0).value_or(Block{}).records;
-  const auto record = protocol::read_batch_record(records);
-  return limits.max_age.count() != 0 && record &&
-         clock_.get_age(make_wall_time(record->header.timestamp_ns), now) > limits.max_age;
+  return (limits.bytes != 0 && log_bytes >= limits.bytes) || is_beyond_age(first.first_index, now);
 }
 
 void RetentionPolicy::forget_oldest_segment() {
+  ages_.forget_closes_before(segments_.front().end.first_index);
   byte_count_ -= segments_.front().size;
   segments_.pop_front();
 }
@@ -174,7 +119,7 @@ RetentionPolicy::ExpiredSegments RetentionPolicy::find_expired_segments(
     const bool is_beyond_size =
         limits.bytes != 0 && byte_count_ - expired_bytes - segment.size >= limits.bytes;
     const bool is_trimmable = get_value(segment.next.first_index) - 1 <= get_value(last_index);
-    if (!is_trimmable || !(is_beyond_size || is_beyond_age(expired_count, now))) break;
+    if (!is_trimmable || !(is_beyond_size || is_beyond_age(segment.end.first_index, now))) break;
     ++expired_count;
     expired_bytes += segment.size;
     if (segment.next.first_batch_number <= first_held) ++unheld_count;

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "storage/format/options.h"
-#include "storage/maintenance/retention_clock.h"
+#include "storage/maintenance/segment_ages.h"
 #include "storage/segments/segment_catalog.h"
 
 namespace slotlog::storage {
@@ -16,12 +16,6 @@ struct ClosedSegment {
   // Follows its last entry. That is `next`, unless an installation left a gap in between.
   SegmentId end;
   std::uint64_t size = 0;
-  // When this process first listed it.
-  MonotonicTime list_time;
-  // Otherwise it was closed at `list_time`.
-  bool was_closed_earlier = false;
-  // Read on demand, and only if `was_closed_earlier`.
-  std::optional<WallTime> close_time;
 };
 
 // Lists the closed segments and decides which of them have expired.
@@ -53,7 +47,7 @@ class RetentionPolicy {
   // Whether those segments, with the held ones, take more space than holds may keep.
   bool exceeds_hold_limit(protocol::LogIndex last_index, std::uint64_t headroom_bytes,
                           MonotonicTime now);
-  // Whether a segment that ends at the log's start would exceed a limit. Blocks on the disk.
+  // Whether a segment that ends at the log's start would exceed a limit.
   [[nodiscard]] bool has_log_start_expired(MonotonicTime now) const;
 
  private:
@@ -70,17 +64,15 @@ class RetentionPolicy {
 
   ExpiredSegments find_expired_segments(protocol::LogIndex last_index, std::uint64_t headroom_bytes,
                                         MonotonicTime now);
-  void list_all_segments(MonotonicTime now);
-  ClosedSegment read_segment(SegmentId id, SegmentId next, MonotonicTime now);
-  [[nodiscard]] std::optional<WallTime> read_close_time(const ClosedSegment& segment) const;
-  const std::optional<WallTime>& load_close_time(ClosedSegment& segment) const;
-  // `number` is a position in `segments_`.
-  bool is_beyond_age(std::size_t number, MonotonicTime now);
+  void list_all_segments();
+  ClosedSegment read_segment(SegmentId id, SegmentId next);
+  // Of the entries before `end_index`.
+  [[nodiscard]] bool is_beyond_age(protocol::LogIndex end_index, MonotonicTime now) const;
   [[nodiscard]] std::uint64_t get_first_held_batch_number(MonotonicTime now);
 
   const Options* options_;
   SegmentCatalog* catalog_;
-  RetentionClock clock_;
+  SegmentAges ages_;
   std::deque<ClosedSegment> segments_;
   std::uint64_t byte_count_ = 0;
   // The first segment that is not in `segments_`; nothing if they must all be listed.

@@ -72,11 +72,6 @@ void SegmentRewrite::replace_segments() {
   const SegmentId id = make_segment_id(range_.begin);
   if (write_.valid()) write_.get();
   appender_.flush_records();
-  const std::chrono::sys_time<std::chrono::nanoseconds> log_time{
-      std::chrono::nanoseconds(range_.end.timestamp_ns)};
-  std::filesystem::last_write_time(
-      temporary_path_,
-      std::chrono::file_clock::from_sys(std::min(log_time, std::chrono::system_clock::now())));
   std::filesystem::rename(temporary_path_, catalog_->get_path(id));
   sync_path(temporary_path_.parent_path());
   remove_segments_after(*catalog_, id, make_segment_id(range_.end));

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <fstream>
 
 #include "storage/archive/archive_verification.h"
@@ -142,11 +140,13 @@ TEST_F(Retention, SizeLimitKeepsAtLeastThatManyBytes) {
 TEST_F(Retention, AgeLimitRemovesOnlyOldSegments) {
   replica.options.retention = {.max_age = std::chrono::hours(1)};
   replica.start();
+  while (replica.list_segment_paths().size() < 3) replica.write_blocks(1);
+  int poll_count = 0;
+  replica.run_retention_until([&] { return ++poll_count == 5000; });
   write_intervals(5);
   std::vector<fs::path> paths = replica.list_segment_paths();
-  for (const fs::path& path : {paths[0], paths[1]}) {
-    fs::last_write_time(path, fs::file_time_type::clock::now() - std::chrono::minutes(61));
-  }
+  replica.run_retention_until([&] { return ++poll_count == 17'990; });
+  EXPECT_EQ(replica.list_segment_paths(), paths);
   replica.run_retention_until([&] { return get_first_batch_number() > 1; });
   replica.trim_log();
   paths.erase(paths.begin(), paths.begin() + 2);
@@ -162,14 +162,14 @@ TEST_F(Retention, ClockThatStaysAheadExpiresNothing) {
   for (const fs::path& path : std::span(paths).first(4)) {
     fs::last_write_time(path, fs::file_time_type::clock::now() - std::chrono::days(365));
   }
-  // Each poll advances the time by 0.2 s, so the confirmation period of 15 minutes ends.
+  // Each poll advances the time by 0.2 s, so these take 1,000 s.
   int poll_count = 0;
   replica.run_retention_until([&] { return ++poll_count == 5000; });
   EXPECT_EQ(replica.list_segment_paths(), paths);
   replica.run_retention_until([&] { return get_first_batch_number() > 1; });
 }
 
-// Expected to fail: to a clock that is 90 minutes ahead, the files look as after that downtime.
+// To a clock that is 90 minutes ahead, the files look as after that downtime.
 TEST_F(Retention, ClockThatStaysSlightlyAheadExpiresNothing) {
   replica.options.retention = {.max_age = std::chrono::hours(1)};
   replica.start();
@@ -180,11 +180,9 @@ TEST_F(Retention, ClockThatStaysSlightlyAheadExpiresNothing) {
   }
   int poll_count = 0;
   replica.run_retention_until([&] { return ++poll_count == 5000; });
-  const std::uint64_t first_batch_number = get_first_batch_number();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first_batch_number, 1U), "first_batch_number");
+  EXPECT_EQ(get_first_batch_number(), 1U);
 }
 
-// Expected to fail: no interval of over twice `max_age` counts, and a restart forgets the uptime.
 TEST_F(Retention, ReplicaThatRestartsOftenExpiresRarelyClosedSegments) {
   replica.options.retention = {.max_age = std::chrono::hours(1)};
   replica.start();
@@ -201,8 +199,7 @@ TEST_F(Retention, ReplicaThatRestartsOftenExpiresRarelyClosedSegments) {
     int poll_count = 0;
     replica.run_retention_until([&] { return ++poll_count == 5000; });
   }
-  const std::uint64_t first_batch_number = get_first_batch_number();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(first_batch_number, 1U), "first_batch_number");
+  EXPECT_GT(get_first_batch_number(), 1U);
 }
 
 TEST_F(Retention, StartReportsAMissingSegmentBeforeTheScrubberRuns) {
