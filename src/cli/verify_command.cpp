@@ -80,9 +80,8 @@ void print_text(const storage::Verification& verification, bool is_verified) {
   }
   if (verification.has_unknown_end) {
     fmt::print(
-        "it is unknown whether later entries are missing: fewer than two replicas have a record of "
-        "the log's "
-        "end, as after a power loss or in a backup. --partial accepts that\n");
+        "it is unknown whether later entries are missing: too few replicas have a record of the "
+        "log's end, as after a power loss or in a backup. --partial accepts that\n");
   }
   fmt::print("{}\n", format_verdict(verification, is_verified));
 }

@@ -543,6 +543,24 @@ def test_verify_fails_for_a_log_that_is_cut_before_its_first_checkpoint(cluster:
     assert_failure(cluster.run_command("verify", "--partial"), 0, text)
 
 
+def test_verify_on_one_host_fails_for_a_cut_log(cluster: Cluster) -> None:
+    cluster.start(**SMALL_SEGMENTS)
+    commit_mixed_orders(cluster)
+    cluster.stop_nodes(*reversed(NODES))
+    host = cluster.directory.parent / "host-0"
+    shutil.copytree(cluster.directory, host, ignore=shutil.ignore_patterns("run", *REPLICAS[1:]))
+    assert_failure(cluster.run_command("verify", directory=host), 0, "verified only replica-0")
+    cluster.directory = host
+    for number, path in enumerate(list_segments(cluster, "replica-0")):
+        if number == 0:
+            os.truncate(path, 4096)
+        else:
+            path.unlink()
+    shutil.rmtree(cluster.get_data_directory("replica-0") / "checkpoints", ignore_errors=True)
+    (cluster.get_data_directory("replica-0") / "shutdown").unlink()
+    assert_failure(cluster.run_command("verify"), 1, "unknown whether later entries are missing")
+
+
 def test_verify_fails_for_a_cut_log_of_killed_replicas(cluster: Cluster) -> None:
     cluster.start(**SMALL_SEGMENTS)
     # More than the buffers hold.

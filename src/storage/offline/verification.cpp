@@ -298,19 +298,20 @@ void check_checkpoints_exist(const PerReplica<Options>& replicas,
 }
 
 void check_log_end(const PerReplica<Options>& replicas, Verification& verification) {
-  // Any two replicas can commit without the third, so the end of one log proves nothing.
-  const auto has_two_known_ends = [&] {
-    // The buffers are inspected only if necessary.
-    return std::ranges::count_if(replicas.values, is_running_or_shut_down) >= 2 ||
-           std::ranges::count_if(replicas.values, [](const Options& options) {
-             return is_running_or_shut_down(options) || has_continuing_buffer(options);
-           }) >= 2;
+  std::vector<Options> examined;
+  for (const ReplicaId id : kReplicaIds) {
+    if (verification.replicas[id].skip_reason.empty()) examined.push_back(replicas[id]);
+  }
+  // Any two replicas can commit without the third, so the end of one log says nothing of another.
+  const std::ptrdiff_t required_count = std::min<std::ptrdiff_t>(2, std::ssize(examined));
+  const auto has_known_end = [](const Options& options) {
+    return is_running_or_shut_down(options) || has_continuing_buffer(options);
   };
+  // The buffers are inspected only if necessary.
   verification.has_unknown_end =
       verification.has_passed() &&
-      std::ranges::all_of(verification.replicas.values, std::ranges::empty,
-                          &ReplicaVerification::skip_reason) &&
-      !has_two_known_ends();
+      std::ranges::count_if(examined, is_running_or_shut_down) < required_count &&
+      std::ranges::count_if(examined, has_known_end) < required_count;
 }
 
 }  // namespace slotlog::storage

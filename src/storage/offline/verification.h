@@ -60,9 +60,9 @@ Verification verify_replicas(const protocol::PerReplica<Options>& replicas,
 void check_checkpoints_exist(const protocol::PerReplica<Options>& replicas,
                              std::uint64_t checkpoint_interval_bytes, Verification& verification);
 
-// Sets `has_unknown_end` if all three replicas have passed, and at least two do not show where
-// their logs end: each is recovering, or is stopped with neither a shutdown record nor a buffer
-// that continues its log.
+// Sets `has_unknown_end` if the examined replicas have passed, but neither two nor all of them show
+// where their logs end. One that is recovering does not, nor one that is stopped with neither a
+// shutdown record nor a buffer that continues its log.
 void check_log_end(const protocol::PerReplica<Options>& replicas, Verification& verification);
 
 }  // namespace slotlog::storage
