@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <regex>
 
 #include "admin/bundles.h"
@@ -20,12 +21,14 @@ namespace {
 namespace fs = std::filesystem;
 
 // Has the generation of partition 0 that the latest promotion created, and on a second line, except
-// in release 0.4.0, its placement.
+// in release 0.4.0, its placement. kUnfencedLine follows if a copy lacked the terminal halt.
 constexpr std::string_view kGenerationFileName = "promoted-generation";
+constexpr std::string_view kUnfencedLine = "unfenced\n";
 
 struct PromotionRecord {
   std::uint64_t generation = 0;
   std::optional<std::string> placement;
+  bool is_unfenced = false;
 };
 
 // Nothing only if the file does not exist.
@@ -33,7 +36,9 @@ std::optional<PromotionRecord> read_promotion_record(const fs::path& directory) 
   const fs::path path = directory / kGenerationFileName;
   const std::optional<ByteVector> bytes = read_whole_file(path);
   if (!bytes) return std::nullopt;
-  const std::string text(reinterpret_cast<const char*>(bytes->data()), bytes->size());
+  std::string text(reinterpret_cast<const char*>(bytes->data()), bytes->size());
+  const bool is_unfenced = text.ends_with(fmt::format("\n{}", kUnfencedLine));
+  if (is_unfenced) text.resize(text.size() - kUnfencedLine.size());
   std::smatch match;
   if (!std::regex_match(text, match, std::regex("([1-9][0-9]{0,18})\n(?:([^]+)\n)?"))) {
     throw InputError(fmt::format(
@@ -42,13 +47,35 @@ std::optional<PromotionRecord> read_promotion_record(const fs::path& directory) 
         path.string()));
   }
   return PromotionRecord{std::stoull(match[1]),
-                         match[2].matched ? std::optional(match[2].str()) : std::nullopt};
+                         match[2].matched ? std::optional(match[2].str()) : std::nullopt,
+                         is_unfenced};
+}
+
+fs::path get_predecessor_directory(const fs::path& directory, std::uint64_t generation) {
+  return directory / fmt::format("before-generation-{}", generation);
 }
 
 // The generation that the latest promotion or `init` created. Each recovery since has added 1.
 std::uint64_t get_initial_generation(const config::ClusterConfig& config) {
   return config.generation -
          (config.generation_first_indexes.size() - config.predecessor_generations.size());
+}
+
+// Describes a copy in `plans` whose end differs from the end of the log that its partition got.
+std::optional<std::string> find_other_copy(std::span<const SuccessorPlan> plans) {
+  for (const SuccessorPlan& plan : plans) {
+    const config::ClusterConfig& config = plan.plan.predecessor.value();
+    const storage::Archive copy(plan.archive_path.value());
+    // The partition was added after the promotion.
+    if (config.predecessor_generations.empty()) continue;
+    const std::uint64_t promoted_index =
+        config.generation_first_indexes.at(config.predecessor_generations.size() - 1) - 1;
+    const std::uint64_t copy_index = get_value(get_last_index(copy.get_tip()));
+    if (copy_index == promoted_index) continue;
+    return fmt::format("with the log through index {}, and {} ends at index {}", promoted_index,
+                       plan.archive_path.value().string(), copy_index);
+  }
+  return std::nullopt;
 }
 
 // cluster.toml is the first.
@@ -96,12 +123,24 @@ Promotion::~Promotion() {
 
 // A copy that has followed the successor is of that generation or a later one. For a fail-back,
 // cluster.toml is replaced by that of another site.
-bool Promotion::has_successor(const fs::path& copy_path) const {
+bool Promotion::has_successor(std::span<const SuccessorPlan> plans, bool is_planned) const {
+  const fs::path& copy_path = plans.front().archive_path.value();
   const std::optional<PromotionRecord> record = read_promotion_record(directory_);
   if (!record ||
       record->generation != get_initial_generation(config::load_market(directory_).front()) ||
       storage::Archive(copy_path).get_cluster().generation >= record->generation) {
     return false;
+  }
+  std::optional<std::string> difference = find_other_copy(plans);
+  if (is_planned && record->is_unfenced) {
+    difference = "without --planned, so the old site is not fenced";
+  }
+  if (difference) {
+    throw InputError(fmt::format(
+        "nothing was changed: {} is already promoted {}. If no node has started since, promote {} "
+        "instead, which has the previous cluster.toml and keys",
+        directory_.string(), *difference,
+        get_predecessor_directory(directory_, record->generation).string()));
   }
   if (record->placement.value_or(placement_) == placement_) return true;
   throw InputError(fmt::format(
@@ -140,7 +179,9 @@ std::vector<SuccessorStart> Promotion::stage_successors(std::span<const Successo
   }
   // It has only lock files, and those of `directory_` must stay while they are held.
   fs::remove_all(staging_directory_ / config::Settings{}.socket_directory);
-  const std::string text = fmt::format("{}\n{}\n", configs.front().generation, placement_);
+  const bool is_fenced = std::ranges::all_of(starts, &SuccessorStart::has_terminal_halt);
+  const std::string text = fmt::format("{}\n{}\n{}", configs.front().generation, placement_,
+                                       is_fenced ? "" : kUnfencedLine);
   replace_file_durably(staging_directory_ / kGenerationFileName, std::as_bytes(std::span(text)));
   check_replaced_names();
   check_nodes_are_stopped();
@@ -186,9 +227,8 @@ void Promotion::check_replaced_names() const {
 
 // Until cluster.toml has moved, a repeated promotion starts from the beginning.
 void Promotion::move_predecessor_files() const {
-  const fs::path target =
-      directory_ / fmt::format("before-generation-{}",
-                               read_promotion_record(staging_directory_).value().generation);
+  const fs::path target = get_predecessor_directory(
+      directory_, read_promotion_record(staging_directory_).value().generation);
   create_directories_durably(target);
   for (const fs::path& name : list_replaced_names()) move_durably(directory_ / name, target / name);
   move_durably(staging_directory_, ready_directory_);

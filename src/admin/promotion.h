@@ -17,9 +17,9 @@ class Promotion {
   // Calls discard_successors().
   ~Promotion();
 
-  // Whether the directory already has a successor of the copy of partition 0 at `copy_path`. Throws
-  // InputError if that successor has another placement.
-  [[nodiscard]] bool has_successor(const std::filesystem::path& copy_path) const;
+  // Whether the directory already has a successor of the copies in `plans`. Throws InputError if
+  // that successor has another log or placement, or with `is_planned` left the old site unfenced.
+  [[nodiscard]] bool has_successor(std::span<const SuccessorPlan> plans, bool is_planned) const;
   // Throws InputError if a node or an engine of the directory is running.
   void check_nodes_are_stopped() const { static_cast<void>(lock_nodes()); }
 

@@ -99,7 +99,7 @@ class PromoteCommand final : public Command {
     std::vector<admin::SuccessorPlan> plans = placement_.plan_successors(directory_, copy_path_);
     for (admin::SuccessorPlan& plan : plans) plan.links_files = true;
     check_copy_paths(plans);
-    if (promotion.has_successor(plans.front().archive_path.value())) {
+    if (promotion.has_successor(plans, is_planned_)) {
       std::cerr << fmt::format("{} is already promoted from this copy.\n", directory_.string());
       return;
     }

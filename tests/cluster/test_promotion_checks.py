@@ -97,6 +97,24 @@ def test_a_repeat_with_other_hosts_fails(cluster: Cluster, tmp_path: Path) -> No
     assert result.returncode == 0, result
 
 
+def test_a_repeat_with_a_longer_copy_or_with_planned_is_refused(cluster: Cluster,
+                                                                tmp_path: Path) -> None:
+    site, short_copy = prepare_second_site(cluster, tmp_path)
+    cluster.commit_orders(5)
+    long_copy = create_copy(cluster, tmp_path / "long-copy")
+    promote_site(cluster, site, short_copy, "--ignore-running-site")
+    assert_refusal(cluster, site, long_copy, f"{long_copy} ends at index", "--ignore-running-site")
+    assert_refusal(cluster, site, short_copy, "the old site is not fenced", *PLANNED)
+
+    site = next(site.glob("before-generation-*"))
+    assert "No order is lost" in promote_site(cluster, site, short_copy, *PLANNED)
+    assert "already promoted" in promote_site(cluster, site, short_copy, *PLANNED)
+    cluster.stop_nodes(*NODES)
+    cluster.directory = site.rename(tmp_path / "third-site")
+    cluster.start_nodes(*NODES)
+    cluster.check_promises()
+
+
 def test_a_damaged_older_segment_halts_nothing(cluster: Cluster, tmp_path: Path) -> None:
     site, copy = prepare_second_site(cluster, tmp_path, **SMALL_SEGMENTS)
     segments = sorted((copy / "segments").glob("*.segment"))
