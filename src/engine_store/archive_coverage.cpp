@@ -81,18 +81,29 @@ class OutputSearch {
   icl::interval_set<std::uint64_t> missing_indexes_;
 };
 
-// The archive of a second site has the log of the first, whose closes another archive covers.
-LogIndex find_first_covered_index(const storage::Archive& archive) {
-  LogIndex first_index = archive.get_start().next_index;
-  if (archive.get_manifest().parts.empty()) return first_index;
-  const storage::ManifestPart& part = archive.get_manifest().parts.front();
-  for (const auto& [generation, index] : part.first_void_indexes) {
-    if (generation < part.writer.cluster.generation) first_index = std::max(first_index, index);
+// The entries of the generations in which the archive's replica wrote nothing. A promotion gives a
+// site the log of another, whose own archives have the snapshots of those closes.
+icl::interval_set<std::uint64_t> find_inherited_indexes(const storage::Archive& archive) {
+  icl::interval_set<std::uint64_t> indexes;
+  const std::vector<storage::ManifestPart>& parts = archive.get_manifest().parts;
+  if (parts.empty()) return indexes;
+  std::set<std::uint64_t> generations;
+  for (const storage::ManifestPart& part : parts)
+    generations.insert(part.writer.cluster.generation);
+  std::uint64_t first_index = 1;
+  const storage::FirstVoidIndexes& void_indexes = parts.back().first_void_indexes;
+  for (auto element = void_indexes.rbegin(); element != void_indexes.rend(); ++element) {
+    const std::uint64_t end_index = std::max(first_index, get_value(element->second));
+    if (!generations.contains(element->first)) {
+      indexes.add(Interval::right_open(first_index, end_index));
+    }
+    first_index = end_index;
   }
-  return first_index;
+  return indexes;
 }
 
-void add_snapshots(const CopiedFiles& files, const EngineHistory& history, LogIndex first_index,
+void add_snapshots(const CopiedFiles& files, const EngineHistory& history,
+                   const icl::interval_set<std::uint64_t>& uncovered_indexes,
                    ArchiveCoverage& coverage) {
   // By close, whether the archive has one of the snapshots up to the next close.
   std::map<LogIndex, bool> has_snapshot;
@@ -106,7 +117,7 @@ void add_snapshots(const CopiedFiles& files, const EngineHistory& history, LogIn
     }
   }
   for (const auto& [close_index, is_archived] : has_snapshot) {
-    if (!is_archived && close_index >= first_index) {
+    if (!is_archived && !icl::contains(uncovered_indexes, get_value(close_index))) {
       coverage.closes_without_snapshot.push_back(close_index);
     }
   }
@@ -140,14 +151,16 @@ std::uint64_t find_first_void_index(const fs::path& path, const Manifest& manife
 ArchiveCoverage derive_archive_coverage(const storage::Archive& archive, std::size_t thread_count) {
   const EngineHistory history = read_engine_history(archive, LogIndex{1}, thread_count);
   const CopiedFiles files(archive.get_directory());
-  const LogIndex first_index = find_first_covered_index(archive);
+  icl::interval_set<std::uint64_t> uncovered_indexes = find_inherited_indexes(archive);
+  uncovered_indexes.add(Interval::right_open(0, get_value(archive.get_start().next_index)));
+  const std::uint64_t first_index = icl::last(*uncovered_indexes.begin()) + 1;
   ArchiveCoverage coverage{
       .files = {.cluster = archive.get_cluster(),
                 .partition_settings = files.read_partition_settings()},
   };
   ListedFiles& listed = coverage.files;
   listed.ledger = history.ledger;
-  add_snapshots(files, history, first_index, coverage);
+  add_snapshots(files, history, uncovered_indexes, coverage);
   const OutputSearch search(files, history, archive.get_start().next_index == LogIndex{1});
   for (const auto& [index, segment] : search.get_segments()) listed.segments.push_back(segment);
 
@@ -161,10 +174,12 @@ ArchiveCoverage derive_archive_coverage(const storage::Archive& archive, std::si
     listed.first_complete_index = listed.segments.front().index.name.first_index;
   for (const Interval& missing : search.get_missing_indexes() & Interval::closed(1, last_index)) {
     listed.first_complete_index = std::max(listed.first_complete_index, icl::last(missing) + 1);
-    if (icl::last(missing) < get_value(first_index)) continue;
-    listed.last_missing_index = icl::last(missing);
-    coverage.missing_output.push_back(
-        {std::max(first_index, LogIndex{icl::first(missing)}), LogIndex{icl::last(missing)}});
+    if (icl::last(missing) >= first_index) listed.last_missing_index = icl::last(missing);
+    icl::interval_set<std::uint64_t> covered(missing);
+    covered -= uncovered_indexes;
+    for (const Interval& range : covered) {
+      coverage.missing_output.push_back({LogIndex{icl::first(range)}, LogIndex{icl::last(range)}});
+    }
   }
   return coverage;
 }
