@@ -11,6 +11,7 @@ from harness.audit import assert_failure, parse_entries, start_archiving_cluster
 from harness.cluster import MEMNODES, NODES, REPLICAS, Cluster
 from harness.standby import copy_client_files
 from harness.storage import wait_until_durable
+from harness.waiting import wait_until
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
 KEY_LISTS = ("firm_keys", "added_firms", "operator_keys", "subscriber_keys")
@@ -149,6 +150,40 @@ def test_a_failed_recovery_with_relocated_keeps_the_recorded_location(cluster: C
     assert result.returncode != 0, result
     assert_failure(cluster.run_command("recover", "--confirm", directory=copy), 2,
                    "was copied or moved")
+
+
+def test_a_started_copy_writes_nothing_to_the_originals_archive(cluster: Cluster,
+                                                                tmp_path: Path) -> None:
+    archive, original = tmp_path / "archive", cluster.directory
+    start_archiving_cluster(cluster, archive)
+    cluster.stop_nodes(*reversed(NODES))
+    cluster.directory = Path(shutil.copytree(original, tmp_path / "copy",
+                                             ignore=shutil.ignore_patterns("run")))
+    cluster.start_nodes(*NODES)
+    cluster.commit_orders(5)
+    assert cluster.run_command("close-day", "--day", 1, "--timeout", 2).returncode == 1
+    wait_until(lambda: all("is a copy of" in cluster.nodes[node].read_stderr()
+                           for node in REPLICAS), "each replica names the original")
+    assert not list(archive.glob("*/*"))
+
+    # That completes a move to another file system.
+    shutil.rmtree(original)
+    assert json.loads(cluster.read_output("close-day", "--day", 1, "--wait"))["archived"]
+
+
+@pytest.mark.xfail(reason="a copy at the original's host name and path equals a restored backup",
+                   raises=pytest.fail.Exception, strict=True)
+def test_a_recovery_of_a_copy_at_the_originals_path_voids_nothing(cluster: Cluster,
+                                                                  tmp_path: Path) -> None:
+    archive = tmp_path / "archive"
+    start_archiving_cluster(cluster, archive)
+    cluster.commit_orders(5)
+    cluster.stop_nodes(*reversed(NODES))
+    original = cluster.directory.rename(tmp_path / "original")
+    shutil.copytree(original, cluster.directory, ignore=shutil.ignore_patterns("run"))
+    cluster.run_command("recover", "--confirm")
+    if list(archive.glob("*/part-2-*")):
+        pytest.fail("the original's archive lists a recovery of the copy")
 
 
 def test_an_export_does_not_overwrite_that_of_another_partition(cluster: Cluster,

@@ -36,8 +36,9 @@ SegmentAges::SegmentAges(const Options& options)
           .value_or(ByteVector{});
   const auto stored = protocol::decode_value<StoredSegmentAges>(bytes);
   if (!stored) return;
-  const bool is_same_clock = !clock_id_.empty() &&
-                             std::ranges::equal(stored->clock_id, std::as_bytes(std::span(clock_id_)));
+  const bool is_same_clock =
+      !clock_id_.empty() &&
+      std::ranges::equal(stored->clock_id, std::as_bytes(std::span(clock_id_)));
   const MonotonicTime time =
       is_same_clock ? MonotonicTime(Duration(stored->time_ns)) : MonotonicTime::clock::now();
   // After a recovery, new entries have the indexes of the void ones.
@@ -59,7 +60,8 @@ Duration SegmentAges::get_age(LogIndex end_index, MonotonicTime now) const {
 }
 
 void SegmentAges::forget_closes_before(LogIndex end_index) {
-  closes_.erase(closes_.begin(), std::ranges::lower_bound(closes_, end_index, {}, &Close::end_index));
+  closes_.erase(closes_.begin(),
+                std::ranges::lower_bound(closes_, end_index, {}, &Close::end_index));
 }
 
 void SegmentAges::poll_store(MonotonicTime now) try {

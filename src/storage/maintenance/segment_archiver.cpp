@@ -6,6 +6,7 @@
 
 #include "base/file_owner.h"
 #include "base/whole_file.h"
+#include "storage/maintenance/archive_writer_location.h"
 #include "storage/segments/archived_segments.h"
 
 namespace slotlog::storage {
@@ -29,6 +30,16 @@ void clear_link_directory(const Options& options) {
   const fs::path directory = get_link_directory(options);
   create_directory_with_inherited_owner(directory);
   for (const auto& entry : fs::directory_iterator(directory)) fs::remove_all(entry.path());
+}
+
+void refuse_copied_directory(const Options& options) {
+  const std::optional<std::string> location = record_archive_writer_location(options);
+  if (!location) return;
+  throw std::runtime_error(fmt::format(
+      "archive_command does not run, because {} is a copy of {}, whose archive it would change. "
+      "Remove or change that setting; if this directory replaces the original, adding a shell "
+      "comment suffices",
+      options.data_directory.string(), *location));
 }
 
 ArchivedRange get_range(const ClosedSegment& segment) {
@@ -157,6 +168,7 @@ SegmentArchiver::State SegmentArchiver::start_command(MonotonicTime now) {
   lock_deadline_ =
       is_locked ? MonotonicTime::max() : std::min(lock_deadline_, now + kArchiveTimeout);
   if (!is_locked && now < lock_deadline_) return State::kAwaitingCommand;
+  refuse_copied_directory(*options_);
   clear_link_directory(*options_);
   if (job_->part) job_->part->files = unlisted_files_;
   const std::optional<fs::path> input_path = !job_->part ? link_segment()
