@@ -115,9 +115,17 @@ struct SyncDemand {
   static constexpr std::chrono::seconds kDuration{1};
 };
 
+// A standby sends it periodically, from when its copy has first caught up.
+struct StandbyReport {
+  // The last entry on the standby's disk.
+  LogIndex durable_index{};
+  // This is the last report before a clean stop.
+  bool is_stopping = false;
+};
+
 using SubscriberRequest =
     std::variant<Subscribe, Credit, ExtractQuery, TimerDue, EngineReport, ProgressQuery,
-                 EngineRefusals, EngineLedgerQuery, RecordSubmission, SyncDemand>;
+                 EngineRefusals, EngineLedgerQuery, RecordSubmission, SyncDemand, StandbyReport>;
 
 // Whole batch records, at most kMaxBatchRecordSize bytes. Sent without records at the start of a
 // stream, periodically while it is idle, and to an engine when the disk has more of its entries.
@@ -288,6 +296,8 @@ struct RegistryAnswer {
   // The last entry on this replica's disk.
   LogIndex durable_index{};
   Freshness freshness = Freshness::kCurrent;
+  // The last entry that a standby has reported. The highest possible index if none is expected.
+  LogIndex standby_index{UINT64_MAX};
 };
 
 struct RouteAnswer {
