@@ -59,7 +59,7 @@ With `durability = "disk"` the peers stay intact. Otherwise the report names the
 
 | Case | Why |
 |---|---|
-| A command within the standby's lag, such as `revoke-firm`, is void after an unplanned failover | The second site has no trace of it. A command would have to wait for the standby, and a lost standby would then block revocations |
+| A command such as `revoke-firm` is void after a failover from a stopped standby | The second site has no trace of it. Such commands [wait for a standby that runs](commands-and-the-standby.md) |
 | A copy that ends before the engines' first logged build needs `accept-build` | Such a copy has no certified output with which a replay could be compared |
 | A whole machine image, or a memory node, is restored from a backup | No file on that host shows it, and its peers' records are already compared. The rest needs a counter that a restore cannot reset |
 | A void `add-firm` of 0.3.0 leaves a valid key | Neither `cluster.toml` nor the kept log separates that firm from one of `init` |

@@ -12,16 +12,9 @@ In each case two runs give the deciding process the same inputs, and need differ
 | A copy without a logged build needs `accept-build` | The first site ran another build. The copy ends before any engine's record, so it has no build, digest or output to compare a replay with | Engines that serve nothing until a standby has their record, so that a lost standby stops the exchange |
 | A restored machine image forks the log beside a lagging host | The host stopped at the time of the image, and the third host failed then too, before any later order. The restored host and the lagging one must continue there, because only one host is down | A counter outside the image, such as a hypervisor's generation id. A wall clock shows only a downtime |
 | A copy at the original's host name and path, or a clone of its volume, writes to the original's archive | The original is lost, and its backup is restored there, or its volume is moved. That directory must archive, and list its recovery. The replica cannot read the archive | An option that every restore needs, which operators would then pass in a rehearsal too |
+| A command is void after a failover from a standby that was stopped, or [silent for over 15 minutes](commands-and-the-standby.md) | That standby was retired, and the command must succeed without it | A logged list of standbys, which the operator maintains |
 | Partition 0 is recovered from a backup that precedes `add-partition` | The cluster never became a market. Log, `cluster.toml` and directory are equal, and the added partition's address is unknown | The current directory, which the procedure asks for. Starting every recovery halted does not help, because `resume` has the same inputs |
 | A partition that missed a suspension serves the firm when it returns | No suspension was given. Partitions have no links to each other, and the command has exited with 1 | A partition that trades only while it hears the others, which gives up their independence. A restart is no signal, because a network fault has the same effect |
-
-## A fix exists, at a cost
-
-Neither is built or tested.
-
-| Case | Fix | Cost |
-|---|---|---|
-| A command within the standby's lag is void after a failover | An option with which a command reports success only once the standby has its entry | Each such command waits for the standby, and has an unknown outcome while that is down. It cannot be the default, because the replicas do not know whether a standby should exist |
 
 ## A client that is not polled during a halt
 

@@ -120,6 +120,19 @@ void OperatorLinks::wait_until_durable(MonotonicTime deadline) {
       get_value(observed_index_), describe_failures()));
 }
 
+void OperatorLinks::wait_for_standby(MonotonicTime deadline) {
+  const auto is_copied = [this](const Answers& answers) {
+    return std::ranges::count_if(answers.values, [this](const auto& answer) {
+             return answer && answer->standby_index >= observed_index_;
+           }) >= 2;
+  };
+  if (repeat_query(RegistryQuery{++request_id_}, deadline, is_copied)) return;
+  throw std::runtime_error(fmt::format(
+      "the command is in effect, but the standby has not confirmed index {}, so an unplanned "
+      "failover would make it void. Check the standby, and run this again{}",
+      get_value(observed_index_), describe_failures()));
+}
+
 RegistryAnswer OperatorLinks::run_query(const OperatorRequest& query, MonotonicTime deadline) {
   std::optional<RegistryAnswer> agreed;
   const auto has_agreement = [&](const Answers& answers) {

@@ -34,6 +34,8 @@ class OperatorLinks {
   // Waits until two disks have every command that the queries so far have shown. Throws
   // std::runtime_error at `deadline`.
   void wait_until_durable(MonotonicTime deadline);
+  // The same for a standby's disk, if the replicas expect one.
+  void wait_for_standby(MonotonicTime deadline);
   // Whether two replicas refuse the key.
   [[nodiscard]] bool is_refused() const;
   // The highest partition count that the queries so far have shown.

@@ -174,6 +174,10 @@ std::uint64_t BatchQuorum::get_durable_index() const {
   return get_second_highest(indexes).value_or(0);
 }
 
+void BatchQuorum::send_report(const StandbyReport& report) {
+  for (client::LogSource& replica : replicas_) replica.send_standby_report(report);
+}
+
 void BatchQuorum::check_start() const { client::check_quorum_start(replicas_, next_index_); }
 
 CommitReports BatchQuorum::list_confirmed_reports() const {

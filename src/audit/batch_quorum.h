@@ -22,6 +22,8 @@ class BatchQuorum {
   bool poll_records(MonotonicTime now, ByteVector& records);
   // Continues at `next_index` with another source, because the chain of the records was invalid.
   void reject_records(std::uint64_t next_index);
+  // To each connected replica.
+  void send_report(const protocol::StandbyReport& report);
   // See client::check_quorum_start().
   void check_start() const;
   [[nodiscard]] MonotonicTime get_next_deadline(MonotonicTime now) const;

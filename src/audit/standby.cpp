@@ -126,6 +126,7 @@ class Standby {
     finish_write();
     copy_.update_manifest();
     report_status(Clock::now());
+    quorum_->send_report({LogIndex{status_.durable_index}, /*is_stopping=*/true});
   }
 
  private:
@@ -257,6 +258,8 @@ class Standby {
     status_.snapshot_index = engine_copy_->get_snapshot_index();
     status_.is_restorable =
         is_log_restorable_ && !lacks_partition_ && status_.snapshot_index >= min_snapshot_index_;
+    // No command should wait for the first transfer of a long history.
+    if (progress_.get_complete_time()) quorum_->send_report({LogIndex{status_.durable_index}});
     options_->report_status(status_);
     report_connect_failures(now);
     report_time_ = now + kReportInterval;

@@ -53,6 +53,7 @@ class HaltCommand final : public OperatorCommand {
   Json run_operation(admin::OperatorClient& client) override {
     return {{"state", "halted"}, {"index", get_value(admin::halt_trading(client))}};
   }
+  [[nodiscard]] bool is_restriction() const override { return true; }
 };
 
 // A command that the replicas may admit only after a comparison of all partitions.

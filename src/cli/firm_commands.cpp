@@ -114,6 +114,10 @@ class ChangeFirmCommand final : public OperatorCommand {
     return {{"firm", command_.subject}, {"index", get_value(index)}};
   }
 
+  [[nodiscard]] bool is_restriction() const override {
+    return command_.action != AdminAction::kResumeFirm;
+  }
+
   AdminCommand command_;
   std::string footer_;
 };

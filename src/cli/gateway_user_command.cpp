@@ -157,6 +157,8 @@ class GatewayUserCommand final : public SharedStateCommand {
     return {};
   }
 
+  [[nodiscard]] bool is_restriction() const override { return true; }
+
   std::string name_;
   std::optional<std::uint32_t> firm_;
   std::optional<std::uint32_t> session_number_;

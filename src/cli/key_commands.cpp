@@ -58,6 +58,8 @@ class RotateKeyCommand final : public SharedStateCommand {
     return {{"name", name_}, {"index", get_value(index)}};
   }
 
+  [[nodiscard]] bool is_restriction() const override { return true; }
+
   std::string name_;
 };
 

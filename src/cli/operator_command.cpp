@@ -20,7 +20,7 @@ ExitCode OperatorCommand::run_partition() {
   try {
     const admin::Json result = run_operation(client);
     // The result may rest on a query, as when an operation finds its effect already logged.
-    client.wait_until_durable();
+    wait_until_saved(client);
     // After the operation, so that a halt or suspension takes effect in the known partitions.
     return finish_report(
         report_result(client.get_config(), format_result(result), client.get_partition_count()));
@@ -34,6 +34,11 @@ ExitCode OperatorCommand::run_partition() {
         "{}. Before this error, {} committed at index {}", error.what(),
         get_action_name(outcome->last_command.command.action), get_value(outcome->last_index)));
   }
+}
+
+void OperatorCommand::wait_until_saved(admin::OperatorClient& client) const {
+  client.wait_until_durable();
+  if (is_restriction()) client.wait_for_standby();
 }
 
 ExitCode OperatorCommand::finish_report(ExitCode exit_code) {

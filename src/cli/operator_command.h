@@ -23,6 +23,10 @@ class OperatorCommand : public MarketCommand {
   [[nodiscard]] virtual std::string format_result(const admin::Json& result) const {
     return result.dump() + "\n";
   }
+  // Whether the command takes a permission away, which a failover must not give back.
+  [[nodiscard]] virtual bool is_restriction() const { return false; }
+  // Waits for the disks that must have the command before it reports a success.
+  void wait_until_saved(admin::OperatorClient& client) const;
   // Called once the result of a complete operation has been written to stdout.
   virtual void finish_operation() {}
   // Calls that if `exit_code`, which it returns, is a success.

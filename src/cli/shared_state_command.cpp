@@ -22,7 +22,7 @@ ExitCode SharedStateCommand::run_market(const Market& /*market*/) {
   Json result;
   try {
     result = change_state(market);
-    market.run_step(&admin::OperatorClient::wait_until_durable);
+    market.run_step([this](admin::OperatorClient& client) { wait_until_saved(client); });
   } catch (const std::exception& error) {
     if (!market.has_logged_entry()) throw;
     // Never an InputError, whose exit status means that no log has changed.

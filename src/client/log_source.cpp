@@ -95,6 +95,10 @@ std::span<const Entry> LogSource::poll_entries(MonotonicTime now) {
   return entries_;
 }
 
+void LogSource::send_standby_report(const protocol::StandbyReport& report) {
+  if (link::Link* link = channel_.get_link()) send_request(*link, report);
+}
+
 void LogSource::skip_to_index(std::uint64_t index) {
   stream_.skip_to_index(index);
   first_index_.reset();

@@ -41,6 +41,8 @@ class LogSource {
   void enable_progress_queries() { next_progress_query_time_ = {}; }
   // The result is valid until the next call.
   std::span<const Entry> poll_entries(MonotonicTime now);
+  // Does nothing without a link.
+  void send_standby_report(const protocol::StandbyReport& report);
   // Continues at `index` with a new stream.
   void skip_to_index(std::uint64_t index);
   // Like skip_to_index(), but this and later streams end after one batch. Requires `is_durable`.

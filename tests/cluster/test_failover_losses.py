@@ -5,16 +5,62 @@ from pathlib import Path
 
 import pytest
 
+from harness.audit import assert_failure
 from harness.cluster import NODES, Cluster
+from harness.process import Process
 from harness.python_package import load_package
-from harness.standby import continue_at_second_site, create_copy
+from harness.standby import (continue_at_second_site, create_copy, read_report, start_standby,
+                             wait_for_reports)
 from harness.waiting import wait_until
 from test_engine_upgrades import Exchange
 
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
 
 
-@pytest.mark.xfail(reason="`revoke-firm` does not wait for the standby",
+def start_current_standby(cluster: Cluster, copy: Path) -> Process:
+    cluster.commit_orders(1, firm=3)
+    standby = start_standby(cluster, copy)
+
+    def has_caught_up() -> bool:
+        """Until then, the lag of an unchanged copy only grows."""
+        report = read_report(standby)
+        index, lag = report.get("durable_index"), report.get("lag_seconds", 0)
+        is_lower = lag < lags.get(index, 0)
+        lags[index] = lag
+        return bool(is_lower)
+
+    lags: dict[object, float] = {}
+    wait_until(has_caught_up, "the standby has caught up")
+    wait_for_reports(standby, 2)
+    return standby
+
+
+def test_revocation_is_confirmed_only_once_the_standby_has_it(cluster: Cluster,
+                                                              tmp_path: Path) -> None:
+    cluster.start()
+    standby = start_current_standby(cluster, tmp_path / "copy")
+    standby.pause()
+    for command in (("revoke-firm", "--firm", 3), ("revoke-firm", "--firm", 3), ("halt",),
+                    ("suspend-firm", "--firm", 2), ("rotate-key", "firm-1")):
+        assert cluster.run_command(*command, "--timeout", 1).returncode == 1
+    assert_failure(cluster.run_command("revoke-firm", "--firm", 3, "--timeout", 5), 1,
+                   "the standby has not confirmed")
+    cluster.read_output("resume")
+    standby.resume()
+    cluster.read_output("revoke-firm", "--firm", 3)
+    standby.kill()
+    continue_at_second_site(cluster, tmp_path / "copy")
+    cluster.start_nodes(*NODES)
+    assert json.loads(cluster.read_output("show-firm", "--firm", 3))["status"] == "revoked"
+
+
+def test_stopped_standby_delays_no_command(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.start()
+    assert start_current_standby(cluster, tmp_path / "copy").terminate() == 0
+    cluster.read_output("revoke-firm", "--firm", 3)
+
+
+@pytest.mark.xfail(reason="the replicas cannot know whether a stopped standby will be promoted",
                    raises=pytest.fail.Exception, strict=True)
 def test_confirmed_revocation_survives_an_unplanned_failover(cluster: Cluster,
                                                              tmp_path: Path) -> None:

@@ -11,6 +11,7 @@
 #include "replica/runtime/message_queue.h"
 #include "replica/runtime/shared_registry.h"
 #include "replica/runtime/slot_directory.h"
+#include "replica/runtime/standby_progress.h"
 #include "replica/runtime/writer_channel.h"
 
 // The queues between a replica's stages, and their messages. A channel is named after the stage
@@ -181,6 +182,7 @@ struct Channels {
   SlotDirectory slots;
   SharedRegistry registry;
   CatchUpMonitor catch_up;
+  StandbyProgress standby;
 };
 
 }  // namespace slotlog::replica

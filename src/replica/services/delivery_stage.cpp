@@ -27,7 +27,7 @@ std::size_t DeliveryStage::update_subscribers() {
   while (LinkLease link = channel_->subscriber_links.take_lease()) {
     subscribers_.emplace_back(std::move(link), StreamReader(*storage_, history_thread_),
                               channels_->registry, channels_->catch_up, *status_, channels_->writer,
-                              extract_signer_, *engine_);
+                              channels_->standby, extract_signer_, *engine_);
     ++change_count;
   }
   if (change_count != 0) channel_->has_subscribers.store(!subscribers_.empty());

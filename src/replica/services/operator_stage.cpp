@@ -85,6 +85,7 @@ void OperatorStage::handle_request(Connection& connection, const Query& query) {
   if (!answer) return;
   answer->durable_index = status_->get_durable_index();
   answer->freshness = freshness;
+  answer->standby_index = standby_->get_index(MonotonicTime::clock::now());
   connection.link->send(encode_message<OperatorResponse>(*answer, buffer_));
 }
 

@@ -21,6 +21,7 @@ class OperatorStage final : public Stage {
         command_lane_(channels.lanes.front().get()),
         registry_(&channels.registry),
         catch_up_(&channels.catch_up),
+        standby_(&channels.standby),
         keys_(&keys),
         status_(&status),
         halted_generation_(halted_generation),
@@ -49,6 +50,7 @@ class OperatorStage final : public Stage {
   LaneChannel* command_lane_;
   const SharedRegistry* registry_;
   const CatchUpMonitor* catch_up_;
+  const StandbyProgress* standby_;
   const KeyStore* keys_;
   const SharedStatus* status_;
   std::uint64_t halted_generation_;

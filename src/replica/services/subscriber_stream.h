@@ -6,6 +6,7 @@
 #include "protocol/service_messages.h"
 #include "replica/runtime/link_registry.h"
 #include "replica/runtime/shared_registry.h"
+#include "replica/runtime/standby_progress.h"
 #include "replica/services/engine_monitor.h"
 #include "replica/services/extract_signer.h"
 #include "replica/services/stream_reader.h"
@@ -19,13 +20,15 @@ class SubscriberStream {
  public:
   SubscriberStream(LinkLease link, StreamReader reader, const SharedRegistry& registry,
                    const CatchUpMonitor& catch_up, const SharedStatus& status,
-                   WriterChannel& writer, ExtractSigner& extract_signer, EngineMonitor& engine)
+                   WriterChannel& writer, StandbyProgress& standby, ExtractSigner& extract_signer,
+                   EngineMonitor& engine)
       : link_(std::move(link)),
         reader_(std::move(reader)),
         registry_(&registry),
         freshness_(catch_up),
         status_(&status),
         writer_(&writer),
+        standby_(&standby),
         extract_signer_(&extract_signer),
         engine_(&engine) {}
 
@@ -60,6 +63,9 @@ class SubscriberStream {
   void handle_request(const protocol::ProgressQuery& query);
   void handle_request(const protocol::SyncDemand& /*demand*/) {
     writer_->demand_syncs_until(MonotonicTime::clock::now() + protocol::SyncDemand::kDuration);
+  }
+  void handle_request(const protocol::StandbyReport& report) {
+    standby_->add_report(report, MonotonicTime::clock::now());
   }
   void handle_request(const protocol::TimerDue& request) {
     engine_->handle_request(get_peer(), request);
@@ -98,6 +104,7 @@ class SubscriberStream {
   FreshnessTracker freshness_;
   const SharedStatus* status_;
   WriterChannel* writer_;
+  StandbyProgress* standby_;
   ExtractSigner* extract_signer_;
   EngineMonitor* engine_;
   bool is_read_after_close_ = false;
