@@ -56,9 +56,10 @@ class RecoverCommand final : public MarketCommand {
     // Both discard entries, so they are decided for each log.
     if (source_ || truncates_at_damage_) require_partition(market);
     const bool is_for_host = export_directory_ || import_directory_;
-    return report_outcomes(run_partitions(
-        is_for_host ? select_partitions(market, admin::has_local_node, "has a node on this host")
-                    : list_partitions(market)));
+    return report_outcomes(
+        run_partitions(is_for_host ? select_partitions(market, admin::has_local_process,
+                                                       "has a node or a spare on this host")
+                                   : list_partitions(market)));
   }
 
   ExitCode run_partition() override {
