@@ -205,10 +205,16 @@ ExtractProof export_from_archive(const config::ClusterConfig& config, const Expo
                                  const std::filesystem::path& archive_path) {
   const auto keys = load_replica_keys(config);
   storage::Archive archive(archive_path, config::list_first_void_indexes(config));
-  config::check_archive(config, archive.get_cluster(), archive.get_tip(), archive_path);
+  config::check_archive(config, archive.get_cluster(), {}, archive_path);
   ExtractWriter writer(options.output_path);
   const auto history = open_archive_history(archive);
   ExtractProof proof{config.get_cluster_id(), find_range(*history, options)};
+  // The archive may end in void entries that the range does not reach.
+  if (get_value(proof.claim.query.last_index) >=
+      config::find_first_reassigned_index(config, archive.get_cluster().generation)
+          .value_or(UINT64_MAX)) {
+    config::check_archive(config, archive.get_cluster(), archive.get_tip(), archive_path);
+  }
   write_orders(*history, proof.claim, writer);
   if (proof.claim.query.until_ns == proof.claim.last_timestamp_ns) archive.check_end();
   std::optional<ExtractProof> earlier;

@@ -16,6 +16,9 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+constexpr std::string_view kDisjointRemedy =
+    ". An extract ends at its log's last entry, so export again once an idle log has a later one";
+
 std::string format_summary(const audit::ExtractProof& proof) {
   const protocol::ExtractQuery& query = proof.claim.query;
   Json signers = Json::array();
@@ -57,9 +60,14 @@ ExitCode report_extracts(std::vector<PartitionOutcome> outcomes, bool requires_c
                            extract["until"].dump());
       };
       outcome = {.partition = outcome.partition,
-                 .error = fmt::format("its extract is of {}, and those before it are of {}",
-                                      describe(summary), describe(totals))};
+                 .error = fmt::format("its extract is of {}, and those before it are of {}{}",
+                                      describe(summary), describe(totals),
+                                      since > until ? kDisjointRemedy : "")};
       continue;
+    }
+    if (since > until) {
+      spdlog::warn("no time is within all extracts, so `verify-export` needs --partition{}",
+                   kDisjointRemedy);
     }
     totals.update({{"since", since}, {"until", until}});
     if (!summary.contains("output_count")) totals.erase("output_count");
@@ -99,9 +107,10 @@ class ExportCommand final : public MarketCommand {
   }
 
   ExitCode run_market(const Market& market) override {
-    // An idle log may end before the start of a trimmed one.
+    range_.parse_times();
+    // Without --since, an idle log may end before the start of a trimmed one.
     return report_extracts(run_partitions(list_partitions(market)),
-                           /*requires_common_range=*/false);
+                           /*requires_common_range=*/range_.since_ns.has_value());
   }
 
   ExitCode run_partition() override {

@@ -221,6 +221,21 @@ def test_an_archive_yields_no_void_entry(cluster: Cluster, tmp_path: Path,
     assert json.loads(cluster.read_output("verify-export", extract))["order_count"] == 0
 
 
+def test_export_reads_the_valid_start_of_an_archive_that_ends_void(cluster: Cluster,
+                                                                   tmp_path: Path) -> None:
+    archive, extract = tmp_path / "archive", tmp_path / "extract.jsonl"
+    void_entries = archive_void_orders(cluster, archive)
+    entries = parse_entries(cluster.run_command("tail", "--archive", archive, "--json").stdout)
+    order = next(entry for entry in entries if entry["type"] == "order")
+    export = ["export", "--archive", archive, "--firm", order["firm"], "--output", extract]
+    cluster.read_output(*export, "--until", format_time(order["timestamp_ns"]))
+    assert json.loads(cluster.read_output("verify-export", extract))["order_count"] > 0
+    for arguments in ([], ["--until", format_time(void_entries[0]["timestamp_ns"])],
+                      ["--since", format_time(void_entries[-1]["timestamp_ns"] + 1)]):
+        result = cluster.run_command(*export, *arguments)
+        assert result.returncode != 0 and "a recovery replaced" in result.stderr, result
+
+
 def test_readers_skip_void_files_that_have_more_batches(cluster: Cluster, tmp_path: Path) -> None:
     archive = tmp_path / "archive"
     archive_void_orders(cluster, archive, unbatched_order_count=150)

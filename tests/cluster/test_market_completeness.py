@@ -9,7 +9,7 @@ import pytest
 
 from harness.audit import assert_failure, format_time
 from harness.cluster import Cluster
-from harness.market import Market, list_failed_partitions
+from harness.market import Market, list_failed_partitions, read_config
 from harness.standby import copy_client_files, start_standby
 from harness.waiting import wait_until
 
@@ -51,6 +51,34 @@ def test_the_extracts_of_a_market_are_of_one_firm_and_range(cluster: Cluster,
     result = cluster.run_command("verify-export", path)
     assert_failure(result, 1, "its extract is of firm 1")
     assert list_failed_partitions(result) == [1] and "verified" not in json.loads(result.stdout)
+
+
+def test_export_fails_while_a_partition_has_no_entry_in_the_range(cluster: Cluster,
+                                                                  tmp_path: Path) -> None:
+    market, path = Market(cluster), tmp_path / "extract"
+    market.start(2)
+    assert market.submit_order(1, 0)
+    since = format_time(market.read_log(1)[-1]["timestamp_ns"] + 1)
+    export = ["export", "--firm", 0, "--output", path, "--orders-only", "--since", since]
+    assert market.submit_order(0, 0)
+    assert_failure(cluster.run_command(*export), 1, "once an idle log has a later one")
+    assert market.submit_order(1, 0)
+    cluster.read_output(*export)
+    assert market.read_json("verify-export", path)["verified"]
+
+
+def test_a_spare_imports_the_recovery_of_every_partition(cluster: Cluster, tmp_path: Path) -> None:
+    market = Market(cluster)
+    market.start(2)
+    cluster.read_output("add-spare", "--address=127.0.0.20:9")
+    spare = Path(shutil.copytree(cluster.directory / "bundles" / "spare-0", tmp_path / "spare"))
+    market.stop_partitions(0, 1)
+    excerpts = tmp_path / "excerpts"
+    cluster.read_output("recover", "--export", excerpts)
+    for directory, arguments in ((excerpts, ["--confirm"]), (spare, ["--import", excerpts])):
+        result = cluster.run_command("recover", *arguments, directory=directory)
+        assert result.returncode == 0, result
+    assert [read_config(spare, partition)["generation"] for partition in (0, 1)] == [2, 2]
 
 
 @pytest.mark.parametrize("partition_count", [1, 2])
