@@ -4,7 +4,9 @@
 
 #include <charconv>
 
+#include "base/errors.h"
 #include "base/read_error_guard.h"
+#include "base/volumes.h"
 #include "base/whole_file.h"
 #include "engine_store/indexed_files.h"
 #include "storage/format/checksum.h"
@@ -198,6 +200,15 @@ bool has_old_files(const fs::path& directory) {
 // The move of `snapshots` is last, so a later call moves nothing that the store has created.
 void move_old_files(const fs::path& directory, const config::ClusterConfig& config) {
   const fs::path old_directory = directory / kOldDirectoryName;
+  // A relative link would dangle after the move, and its files would count as absent.
+  for (const std::string_view name : {"output", "snapshots"}) {
+    if (const std::optional<fs::path> volume = find_separate_volume(directory / name)) {
+      throw InputError(fmt::format(
+          "{} is a mount point or a symbolic link, and the conversion moves {}. Put a directory "
+          "with its files there; {} itself may be a volume",
+          volume->string(), (directory / name).string(), directory.string()));
+    }
+  }
   if (!fs::exists(old_directory)) {
     const auto index = infer_last_legacy_index(directory, read_old_snapshots(directory, config),
                                                read_old_segments(directory / "output", config));

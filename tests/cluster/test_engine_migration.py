@@ -78,3 +78,19 @@ def test_kill_at_each_file_operation(cluster: Cluster) -> None:
         run_engine(cluster)
         assert read_files(directory) == expected_files, fatal_operation
     assert fatal_operation > 20
+
+
+def test_linked_output_directory_is_refused_until_it_is_replaced(cluster: Cluster) -> None:
+    extract_fixture(cluster, "0.3.0-stopped.tar.xz")
+    output = cluster.directory / "replica-0" / "engine" / "output"
+    volume = output.rename(cluster.directory / "volume")
+    output.symlink_to("../../volume")
+    cluster.start_nodes(*NODES)
+    engine = start_engine(cluster, 0, "--snapshot-interval", SNAPSHOT_INTERVAL,
+                          program="recording_engine")
+    wait_until(lambda: "is a mount point or a symbolic link" in engine.read_stderr(),
+               "the engine refuses the link")
+    assert engine.wait_for_exit() != 0
+    output.unlink()
+    volume.rename(output)
+    assert run_engine(cluster)
