@@ -55,6 +55,18 @@ void add_certificates(std::span<const protocol::EngineCertificate> added,
   }
 }
 
+void check_listed_range(const storage::Archive& archive, const fs::path& path) {
+  const storage::ArchivedRange listed = archive.find_listed_range();
+  const protocol::LogIndex first_index = archive.get_start().next_index;
+  const protocol::LogIndex last_index = get_last_index(archive.get_tip());
+  if (listed.is_empty() || (first_index <= listed.first && listed.last <= last_index)) return;
+  throw InputError(fmt::format(
+      "{} has the indexes {} to {}, but its manifest lists {} to {}. Add the missing segments, or "
+      "remove the *.manifest files to continue without those entries",
+      path.string(), get_value(first_index), get_value(last_index), get_value(listed.first),
+      get_value(listed.last)));
+}
+
 // Whether the segments are one log under the names that a replica gives them. Archived files that
 // an operator has added are not.
 bool can_link_segments(const storage::Archive& archive) {
@@ -167,6 +179,8 @@ void restore_engines(const ClusterConfig& config, const storage::Archive& archiv
   }
   start.snapshot_index = get_value(state->certificate.digest.index);
   start.last_missing_index = state->last_missing_index;
+  start.is_snapshot_of_former_build =
+      start.snapshot_index < engine::find_min_snapshot_index(ledger, protocol::LogIndex{1});
 }
 
 // An interrupted key command may have committed its key, or saved it in cluster.toml. A node's
@@ -204,6 +218,7 @@ void create_successor_cluster(const fs::path& directory, std::span<const Success
   const ClusterConfig& predecessor = plan.predecessor.value();
   storage::Archive archive(archive_path);
   config::check_archive(predecessor, archive.get_cluster(), archive.get_tip(), archive_path);
+  check_listed_range(archive, archive_path);
   const engine::CopiedFiles files(
       archive.may_grow() ? archive.get_directory().parent_path() : archive_path,
       successor.links_files);

@@ -11,6 +11,8 @@ namespace slotlog::admin {
 struct SuccessorStart {
   // 0 if the engines must replay the log.
   std::uint64_t snapshot_index = 0;
+  // The engines must replay entries that another build ran.
+  bool is_snapshot_of_former_build = false;
   // The last entry whose output the copy lacks; 0 if there is none.
   std::uint64_t last_missing_index = 0;
   // The log has the predecessor's terminal halt, and so all of its orders.

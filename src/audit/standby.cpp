@@ -65,24 +65,6 @@ File lock_output_directory(const config::ClusterConfig& config,
   return lock;
 }
 
-// The lowest snapshot from which the engines' current build can start on a log that begins at
-// `first_index`; 0 if it needs none. That build must not have to replay the entries of an earlier
-// one.
-std::uint64_t find_min_snapshot_index(const EngineLedger& ledger, LogIndex first_index) {
-  const LogIndex build_index = engine::find_build_index(ledger);
-  if (build_index == LogIndex{}) return 0;
-  const std::uint64_t start_index = get_value(first_index) - 1;
-  if (ledger.certificates[0].log_index == LogIndex{}) return start_index;
-  LogIndex index = build_index;
-  for (const EngineCertificate& certificate : ledger.certificates) {
-    if (certificate.log_index != LogIndex{} && certificate.digest.index < build_index) {
-      index = certificate.digest.index;
-      break;
-    }
-  }
-  return std::max({start_index, get_value(index), std::uint64_t{1}});
-}
-
 // Receives on the caller's thread, while another one verifies and writes what came before.
 class Standby {
  public:
@@ -215,7 +197,7 @@ class Standby {
       const EngineLedger& ledger = copy_.get_registry().get_engine_ledger();
       engine_copy_->set_ledger(ledger);
       status_.has_engines = engine::find_build_index(ledger) != LogIndex{};
-      min_snapshot_index_ = find_min_snapshot_index(ledger, copy_.get_first_index());
+      min_snapshot_index_ = engine::find_min_snapshot_index(ledger, copy_.get_first_index());
       read_registry(copy_.get_registry());
     } else if (copy_.has_gap() && !std::exchange(has_warned_, true)) {
       spdlog::warn("the copy is not restorable while {} has a gap; add the archived segments",

@@ -26,6 +26,12 @@ void report_engine_start(const admin::SuccessorStart& engines, std::uint64_t fir
                  "index 1. Unless that log names their build, they serve nothing until `slotlog "
                  "accept-build` makes the earlier output void.\n";
   }
+  if (engines.is_snapshot_of_former_build) {
+    std::cerr << "warning: a former build ran entries after that snapshot, so the engines fail if "
+                 "the current one gives other output for them. To avoid that, start no node: add a "
+                 "later archived snapshot to the copy's `segments`, and run `init --from-cluster` "
+                 "in an empty directory.\n";
+  }
   if (engines.last_missing_index > 0) {
     std::cerr << fmt::format(
         "warning: the copy lacks some output at or below index {}; firms cannot read it again.\n",

@@ -5,11 +5,15 @@
 
 #include <nlohmann/json.hpp>
 
+#include "audit/standby.h"
 #include "base/hex.h"
+#include "base/whole_file.h"
 #include "config/storage_options.h"
 #include "engine_store/archive_coverage.h"
+#include "engine_store/archive_source.h"
 #include "engine_store/copied_files.h"
 #include "storage/archive/archive_verification.h"
+#include "storage/checkpoints/checkpoint_files.h"
 #include "storage/maintenance/archive_record.h"
 
 namespace slotlog::cli {
@@ -29,6 +33,33 @@ Json compare_with_replicas(storage::Archive& archive, const config::ClusterConfi
                            {"equal", comparison->is_equal}});
   }
   return comparisons;
+}
+
+// Checks what a promotion needs of the standby's copy at `path`, besides its log and its output.
+void check_copy_start(const std::filesystem::path& path, const storage::Archive& archive,
+                      const engine::CopiedFiles& files, std::vector<storage::Damage>& damage) {
+  const storage::Options options{.owner = {archive.get_cluster()},
+                                 .firm_count = protocol::kMaxFirmCount,
+                                 .data_directory = path};
+  for (const std::filesystem::path& table_path : storage::list_table_files(path)) {
+    // A running standby deletes old tables.
+    const std::optional<ByteVector> bytes = read_checksummed_file(table_path);
+    if (bytes && !storage::get_encoded_table(*bytes, options)) {
+      damage.push_back({table_path, 0, "checksum mismatch; delete it, and restart the standby"});
+    }
+  }
+  const protocol::LogIndex first_index = archive.get_start().next_index;
+  if (first_index == protocol::LogIndex{1}) return;
+  const protocol::SessionTable table = storage::load_newest_table(options);
+  if (table.get_tip().next_index < first_index) {
+    damage.push_back({storage::get_checkpoint_directory(path), 0,
+                      "no session table reaches the log's start, so no replica can continue it"});
+  } else if (!files.has_snapshot() &&
+             engine::find_build_index(table.get_registry().get_engine_ledger()) !=
+                 protocol::LogIndex{}) {
+    damage.push_back({engine::get_copied_engine_directory(path), 0,
+                      "the log has engines and starts after index 1, but there is no snapshot"});
+  }
 }
 
 // By replica, the highest index for which its archive_command has succeeded.
@@ -150,8 +181,14 @@ ExitCode run_archive_verification(const std::filesystem::path& path,
   const auto missing_ranges = storage::find_missing_day_ranges(archive, archived_index);
   storage::ReplicaVerification result = storage::verify_archive(archive, options.thread_count);
   std::ranges::copy(storage::check_listed_files(archive), std::back_inserter(result.damage));
-  for (const std::filesystem::path& damaged_path : engine::CopiedFiles(path).list_damaged_files()) {
-    result.damage.push_back({damaged_path, 0, "it lacks the digest under which it is stored"});
+  const engine::CopiedFiles files(path);
+  for (const std::filesystem::path& damaged_path : files.list_damaged_files()) {
+    result.damage.push_back(
+        {damaged_path, 0,
+         exists(damaged_path) ? "it lacks the digest under which it is stored" : "it is missing"});
+  }
+  if (audit::is_standby_copy(path) && !parts.empty()) {
+    check_copy_start(path, archive, files, result.damage);
   }
   const Json comparisons =
       config ? compare_with_replicas(archive, *config, result.damage) : Json::array();

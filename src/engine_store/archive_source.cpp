@@ -79,6 +79,21 @@ LogIndex find_build_index(const protocol::EngineLedger& ledger) {
   return indexes[1];
 }
 
+std::uint64_t find_min_snapshot_index(const protocol::EngineLedger& ledger, LogIndex first_index) {
+  const LogIndex build_index = find_build_index(ledger);
+  if (build_index == LogIndex{}) return 0;
+  const std::uint64_t start_index = get_value(first_index) - 1;
+  if (ledger.certificates[0].log_index == LogIndex{}) return start_index;
+  LogIndex index = build_index;
+  for (const protocol::EngineCertificate& certificate : ledger.certificates) {
+    if (certificate.log_index != LogIndex{} && certificate.digest.index < build_index) {
+      index = certificate.digest.index;
+      break;
+    }
+  }
+  return std::max({start_index, get_value(index), std::uint64_t{1}});
+}
+
 std::uint64_t read_output_trim_limit(const fs::path& directory) {
   // A read during an update may mix the digits of two values.
   const fs::path path = get_trim_limit_path(directory);

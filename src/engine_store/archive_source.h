@@ -17,6 +17,12 @@ namespace slotlog::engine {
 // false.
 [[nodiscard]] protocol::LogIndex find_build_index(const protocol::EngineLedger& ledger);
 
+// The lowest snapshot from which the engines' current build can start on a log that begins at
+// `first_index`; 0 if it needs none. That build must not have to replay the entries of an earlier
+// one.
+[[nodiscard]] std::uint64_t find_min_snapshot_index(const protocol::EngineLedger& ledger,
+                                                    protocol::LogIndex first_index);
+
 // The last entry whose output the engine of `directory` may delete if there is an archive_command.
 [[nodiscard]] std::uint64_t read_output_trim_limit(const std::filesystem::path& directory);
 

@@ -5,6 +5,7 @@
 #include "base/file_link.h"
 #include "base/hex.h"
 #include "base/whole_file.h"
+#include "engine_store/archive_source.h"
 #include "storage/segments/segment_format.h"
 
 namespace slotlog::engine {
@@ -38,26 +39,26 @@ bool is_padding_zero(const fs::path& path, const SegmentIndex& index) {
 
 fs::path get_copied_engine_directory(const fs::path& path) { return path / "engine"; }
 
-CopiedFiles::CopiedFiles(const fs::path& path, bool shares_output) {
-  const fs::path directory = get_copied_engine_directory(path);
+CopiedFiles::CopiedFiles(const fs::path& path, bool shares_output)
+    : directory_(get_copied_engine_directory(path)) {
   if (shares_output)
-    shared_directory_ = get_file_path(directory, FileKind::kOutput, 1).parent_path();
-  manifest_ = read_manifest(directory).value_or(Manifest{});
+    shared_directory_ = get_file_path(directory_, FileKind::kOutput, 1).parent_path();
+  manifest_ = read_manifest(directory_).value_or(Manifest{});
   for (const StoredSnapshot& snapshot : manifest_.snapshots) {
     if (!snapshot.is_complete) continue;
     paths_.emplace(Key{FileKind::kSnapshot, snapshot.digest.snapshot.digest},
-                   get_file_path(directory, FileKind::kSnapshot, snapshot.get_index()));
+                   get_file_path(directory_, FileKind::kSnapshot, snapshot.get_index()));
   }
   for (const auto& [name, is_complete] : manifest_.segments) {
     for (const FileKind kind : {FileKind::kIndex, FileKind::kOutput}) {
-      const fs::path file_path = get_file_path(directory, kind, name.first_index);
+      const fs::path file_path = get_file_path(directory_, kind, name.first_index);
       if (is_complete || (kind == FileKind::kIndex && exists(file_path))) {
         paths_.emplace(Key{kind, name.index.digest}, file_path);
       }
     }
   }
   std::vector<fs::path> named_paths;
-  if (!manifest_.snapshots.empty()) named_paths = find_list_files(directory);
+  if (!manifest_.snapshots.empty()) named_paths = find_list_files(directory_);
   // An operator may add archived files to the segments of a standby's copy.
   for (const fs::path& parent : {path, storage::get_segment_directory(path)}) {
     if (exists(parent)) named_paths.insert(named_paths.end(), fs::directory_iterator(parent), {});
@@ -140,10 +141,12 @@ std::optional<CopiedState> CopiedFiles::find_state(std::span<const EngineCertifi
   const ObjectDigest& imported_output = ledger.imported_output;
   std::optional<CopiedState> state;
   bool may_use_earlier = true;
+  const std::uint64_t min_index = find_min_snapshot_index(ledger, protocol::LogIndex{1});
   for (std::size_t number = certificates.size(); number-- > 0;) {
     const EngineCertificate& certificate = certificates[number];
     const std::uint64_t index = get_value(certificate.digest.index);
-    const bool is_needed = !state || (may_use_earlier && state->last_missing_index > index);
+    const bool is_needed =
+        !state || (may_use_earlier && index >= min_index && state->last_missing_index > index);
     if (is_needed && read_file(FileKind::kSnapshot, certificate.digest.snapshot.digest)) {
       may_use_earlier = !state;
       state = {certificate};
@@ -186,6 +189,19 @@ void CopiedFiles::install_state(const CopiedState& state, EngineStore& store) co
   store.save_manifest();
 }
 
+bool CopiedFiles::has_snapshot() const {
+  return std::ranges::any_of(
+      paths_, [](const auto& element) { return element.first.first == FileKind::kSnapshot; });
+}
+
+bool CopiedFiles::is_snapshot_listed(const crypto::Digest& digest) const {
+  return std::ranges::any_of(read_manifest(directory_).value_or(Manifest{}).snapshots,
+                             [&](const StoredSnapshot& snapshot) {
+                               return snapshot.is_complete &&
+                                      snapshot.digest.snapshot.digest == digest;
+                             });
+}
+
 std::vector<fs::path> CopiedFiles::list_damaged_files() const {
   std::vector<fs::path> damaged_paths;
   for (const auto& [key, path] : paths_) {
@@ -197,7 +213,9 @@ std::vector<fs::path> CopiedFiles::list_damaged_files() const {
                                                                   is_padding_zero(path, *index))
                                                      : read_intact_file(path, digest).has_value();
     // A running standby deletes old snapshots.
-    if (!is_intact && (kind != FileKind::kSnapshot || exists(path))) damaged_paths.push_back(path);
+    if (!is_intact && (kind != FileKind::kSnapshot || exists(path) || is_snapshot_listed(digest))) {
+      damaged_paths.push_back(path);
+    }
   }
   return damaged_paths;
 }

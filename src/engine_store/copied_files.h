@@ -31,14 +31,16 @@ class CopiedFiles {
   [[nodiscard]] std::vector<protocol::EngineCertificate> list_certificates(
       const config::ClusterConfig& config) const;
   // The newest intact snapshot of `certificates`, which are in ascending order, or the one before
-  // it if output in between is missing, which a replay then computes again.
+  // it if output in between is missing, which a replay then computes again. That replay must
+  // not include entries that a former build ran.
   [[nodiscard]] std::optional<CopiedState> find_state(
       std::span<const protocol::EngineCertificate> certificates,
       const protocol::EngineLedger& ledger) const;
   // Durable.
   void install_state(const CopiedState& state, EngineStore& store) const;
 
-  // Those that lack the digest under which they are stored.
+  [[nodiscard]] bool has_snapshot() const;
+  // Those that lack the digest under which they are stored, or that a standby lists and lacks.
   [[nodiscard]] std::vector<std::filesystem::path> list_damaged_files() const;
 
   // Empty if there is no such file.
@@ -60,7 +62,11 @@ class CopiedFiles {
   // a segment that `state` has, or a missing index.
   void add_chain(ObjectDigest digest, std::uint64_t last_index, CopiedState& state) const;
 
+  // Whether the standby's manifest, as it is now, still has the snapshot with `digest`.
+  [[nodiscard]] bool is_snapshot_listed(const crypto::Digest& digest) const;
+
   // Of a standby's copy.
+  std::filesystem::path directory_;
   Manifest manifest_;
   std::optional<std::filesystem::path> shared_directory_;
   // An archive has a list under one name for each snapshot.

@@ -75,13 +75,14 @@ ArchivedRange Archive::get_valid_range(const ManifestPart& part, ArchivedRange r
 
 ArchivedRange Archive::find_listed_range() const {
   ArchivedRange listed;
+  const auto add_range = [&](const ArchivedRange& range) {
+    if (range.is_empty()) return;
+    listed = {listed.is_empty() ? range.first : std::min(listed.first, range.first),
+              std::max(listed.last, range.last)};
+  };
   for (const ManifestPart& part : manifest_.parts) {
-    for (const ListedFile& file : part.files) {
-      const ArchivedRange range = get_valid_range(part, file.range);
-      if (range.is_empty()) continue;
-      listed = {listed.is_empty() ? range.first : std::min(listed.first, range.first),
-                std::max(listed.last, range.last)};
-    }
+    if (part.files.empty()) add_range(get_valid_range(part, part.range));
+    for (const ListedFile& file : part.files) add_range(get_valid_range(part, file.range));
   }
   return listed;
 }

@@ -42,7 +42,8 @@ class Archive {
 
   // The part of `range`, which `part` states, that no recovery has replaced.
   [[nodiscard]] ArchivedRange get_valid_range(const ManifestPart& part, ArchivedRange range) const;
-  // From the lowest to the highest valid index of the segments that the manifest lists.
+  // From the lowest to the highest valid index of the segments that the manifest lists. That of a
+  // standby's copy states only a range.
   [[nodiscard]] ArchivedRange find_listed_range() const;
 
   // Nothing unless a recovery replaced an entry of `segment` up to `tip`. The text continues
