@@ -8,7 +8,8 @@ whatever its engine lacked at that moment, and nothing compared an archive's eng
 `archive_command` is opaque, so neither a replica nor `close-day` can read the archive. They use the replica's record, which now has the first index from
 which nothing is missing. Whatever can read the files uses `derive_archive_coverage()`: `verify`, `tail --output` and the offline replay. It replays the engines'
 records in the archived log, and follows each certificate to its files. `init --from-archive` follows the same certificates with `CopiedFiles::find_state()`,
-which also chooses a snapshot to start from.
+which also chooses a snapshot to start from. It stays separate because it has another question: it starts from a standby's own list of certificates, and checks each file's digest.
+`restore` writes only the log, and reads its chain and its stated end from the same `Archive` as `verify`.
 
 | Question | Options | Choice |
 |---|---|---|

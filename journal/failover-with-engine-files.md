@@ -41,9 +41,9 @@ applies it to the table.
 
 A test on the directories of 0.3.0 showed that the replica archived a snapshot of that release, for the close before the upgrade. No log
 entry certifies it, so `init` could not use it. The replica now waits for the snapshot at the import entry, and for each segment's imported
-form. The engines may agree on the list of imported segments only after that, so an archive can lack the list until the next close, and
-`init` then warns of missing output. The same holds for good if the engines split a segment again after it was archived, which needs
-unequal boundaries in their old output.
+form. It archives those segments only once its engine has [settled](archive-coverage.md), which includes the engines' agreement on their list, so the first close has
+that list (`test_first_close_after_an_upgrade_archives_the_earlier_output`). By reading, an engine that is upgraded later and adds old output to the list can still leave an archive without the
+new list until the next close. `init` then warns of missing output.
 
 ## An overnight upgrade and an archive
 

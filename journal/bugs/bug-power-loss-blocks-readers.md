@@ -11,5 +11,6 @@
   - Two reports of recovering replicas suffice. This ends early: a correct replica hears both peers and is cut off, the other two commit more,
     and the liar among them repeats the old report. A `LogProgress` shows neither its age nor whether its sender is recovering.
   - The shorter replica sends its index and no entries. That cannot end early, but admits a key that may be rotated, which the earlier fix forbids.
+  - The shorter replica fetches the batches that both peers report, and then admits readers. That is safe, because one of the two is correct, but it adds a source of evidence to the catch-up for a read that `recover` enables anyway.
   - With three different lengths, no rule can work. Only one replica has the last entries, so the reader can neither accept them nor end before them.
 - **Test:** `test_log_is_readable_after_a_power_loss_on_all_nodes`. `test_two_longest_logs_are_a_quorum_after_a_power_loss` is expected to fail.

@@ -168,7 +168,7 @@ def test_a_started_copy_writes_nothing_to_the_originals_archive(cluster: Cluster
 
     # That completes a move to another file system.
     shutil.rmtree(original)
-    assert json.loads(cluster.read_output("close-day", "--day", 1, "--wait"))["archived"]
+    assert json.loads(cluster.read_output("close-day", "--day", 1))["archived"]
 
 
 @pytest.mark.xfail(reason="a copy at the original's host name and path equals a restored backup",

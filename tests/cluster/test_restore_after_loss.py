@@ -80,3 +80,18 @@ def test_restore_names_the_entries_that_follow_a_backup(cluster: Cluster, tmp_pa
     (directory / "shutdown").unlink()
     last_index = json.loads(cluster.read_output(*command))["last_index"]
     assert last_index >= cluster.get_last_acknowledged_index()
+
+
+def test_restore_names_the_entries_that_a_reinstalled_host_lacks(cluster: Cluster,
+                                                                 tmp_path: Path) -> None:
+    cluster.initialize(**SMALL_SEGMENTS)
+    directory = cluster.get_data_directory("replica-0")
+    bundle = Path(shutil.copytree(directory, tmp_path / "bundle"))
+    cluster.start_nodes(*NODES)
+    cluster.commit_orders(10)
+    cluster.wait_until_healthy()
+    cluster.stop_nodes(*reversed(NODES))
+    archive = directory.rename(tmp_path / "archive")
+    bundle.rename(directory)
+    result = cluster.run_command("restore", "--replica", 0, "--archive", archive)
+    assert result.returncode == 1 and "indexes 1 to " in result.stderr, result

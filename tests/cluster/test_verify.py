@@ -79,9 +79,12 @@ def test_substituted_log_fails(cluster: Cluster, other_directory: Path) -> None:
 def test_unseen_replicas_are_named_and_a_shortened_log_fails(cluster: Cluster) -> None:
     for node in ("replica-0", "replica-2"):
         shutil.rmtree(cluster.get_data_directory(node))
-    assert cluster.read_output("verify").endswith(
+    # `other_directory` has removed the shutdown records.
+    assert cluster.run_command("verify").returncode == 1
+    assert cluster.read_output("verify", "--partial").endswith(
         "verified only replica-1; not seen: replica-0, replica-2\n")
-    assert json.loads(cluster.read_output("verify", "--json"))["unseen_replicas"] == [0, 2]
+    report = json.loads(cluster.read_output("verify", "--json", "--partial"))
+    assert report["unseen_replicas"] == [0, 2]
     for path in list_segments(cluster, "replica-1")[1:]:
         path.unlink()
     check_failure(cluster, "before its signed checkpoint")
