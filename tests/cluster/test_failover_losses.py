@@ -40,11 +40,15 @@ def test_revocation_is_confirmed_only_once_the_standby_has_it(cluster: Cluster,
     cluster.start()
     standby = start_current_standby(cluster, tmp_path / "copy")
     standby.pause()
-    for command in (("revoke-firm", "--firm", 3), ("revoke-firm", "--firm", 3), ("halt",),
-                    ("suspend-firm", "--firm", 2), ("rotate-key", "firm-1")):
-        assert cluster.run_command(*command, "--timeout", 1).returncode == 1
-    assert_failure(cluster.run_command("revoke-firm", "--firm", 3, "--timeout", 5), 1,
-                   "the standby has not confirmed")
+    for command in (("revoke-firm", "--firm", 3), ("halt",), ("suspend-firm", "--firm", 2),
+                    ("rotate-key", "firm-1")):
+        # On a slow host, the timeout can pass before the commit.
+        for timeout_seconds in (1, 4, 16):
+            result = cluster.run_command(*command, "--timeout", timeout_seconds)
+            if result.returncode != 1 or "standby" in result.stderr:
+                break
+        assert_failure(result, 1, "the standby has not confirmed")
+    assert cluster.run_command("revoke-firm", "--firm", 3, "--timeout", 1).returncode == 1
     cluster.read_output("resume")
     standby.resume()
     cluster.read_output("revoke-firm", "--firm", 3)

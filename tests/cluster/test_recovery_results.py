@@ -161,9 +161,12 @@ def test_a_started_copy_writes_nothing_to_the_originals_archive(cluster: Cluster
                                              ignore=shutil.ignore_patterns("run")))
     cluster.start_nodes(*NODES)
     cluster.commit_orders(5)
-    assert cluster.run_command("close-day", "--day", 1, "--timeout", 2).returncode == 1
-    wait_until(lambda: all("is a copy of" in cluster.nodes[node].read_stderr()
-                           for node in REPLICAS), "each replica names the original")
+
+    def has_refused() -> bool:
+        assert cluster.run_command("close-day", "--day", 1, "--timeout", 2).returncode == 1
+        return all("is a copy of" in cluster.nodes[node].read_stderr() for node in REPLICAS)
+
+    wait_until(has_refused, "each replica names the original")
     assert not list(archive.glob("*/*"))
 
     # That completes a move to another file system.
