@@ -55,8 +55,12 @@ class OperatorClient {
                                       std::optional<std::uint64_t> number = {});
   // Waits until two disks have every command that this object has logged or seen in an answer.
   void wait_until_durable() { links_->wait_until_durable(deadline_); }
-  // The same for a standby's disk, if the replicas expect one.
-  void wait_for_standby() { links_->wait_for_standby(deadline_); }
+  // The same for a standby's disk, if the replicas expect one. It restarts the timeout, which a
+  // wait for a gateway may have used up.
+  void wait_for_standby() {
+    restart_timeout();
+    links_->wait_for_standby(deadline_);
+  }
   // As of the latest entry that this object has logged; nothing if none is known to have committed.
   [[nodiscard]] const std::optional<protocol::RegistryState>& get_last_outcome() const {
     return last_outcome_;

@@ -36,6 +36,16 @@ std::optional<RegistryAnswer> find_agreement(const Answers& answers) {
   return std::nullopt;
 }
 
+// The highest `index` that two replicas have reached.
+template <class Answers>
+LogIndex find_reached_index(const Answers& answers, LogIndex RegistryAnswer::*index) {
+  std::array<LogIndex, kReplicaCount> reports{};
+  std::ranges::transform(answers.values, reports.begin(), [index](const auto& answer) {
+    return answer ? *answer.*index : LogIndex{};
+  });
+  return get_second_highest(reports);
+}
+
 }  // namespace
 
 OperatorLinks::OperatorLinks(const config::ClusterConfig& config,
@@ -106,11 +116,8 @@ RegistryState OperatorLinks::query_next_gateway_user(const GatewayUserName& prev
 
 void OperatorLinks::wait_until_durable(MonotonicTime deadline) {
   const auto is_durable = [this](const Answers& answers) {
-    std::array<LogIndex, kReplicaCount> reports{};
-    std::ranges::transform(answers.values, reports.begin(), [](const auto& answer) {
-      return answer ? answer->durable_index : LogIndex{};
-    });
-    durable_index_ = std::max(durable_index_, get_second_highest(reports));
+    durable_index_ =
+        std::max(durable_index_, find_reached_index(answers, &RegistryAnswer::durable_index));
     return durable_index_ >= observed_index_;
   };
   if (repeat_query(RegistryQuery{++request_id_}, deadline, is_durable)) return;
@@ -121,11 +128,7 @@ void OperatorLinks::wait_until_durable(MonotonicTime deadline) {
 }
 
 void OperatorLinks::wait_for_standby(MonotonicTime deadline) {
-  const auto is_copied = [this](const Answers& answers) {
-    return std::ranges::count_if(answers.values, [this](const auto& answer) {
-             return answer && answer->standby_index >= observed_index_;
-           }) >= 2;
-  };
+  const auto is_copied = [this](const Answers&) { return standby_index_ >= observed_index_; };
   if (repeat_query(RegistryQuery{++request_id_}, deadline, is_copied)) return;
   throw std::runtime_error(fmt::format(
       "the command is in effect, but the standby has not confirmed index {}, so an unplanned "
@@ -158,6 +161,8 @@ bool OperatorLinks::repeat_query(const OperatorRequest& query, MonotonicTime dea
     poller_.poll_network();
     std::size_t work_count = 0;
     for (Channel& channel : channels_) work_count += poll_channel(channel, answers);
+    standby_index_ =
+        std::max(standby_index_, find_reached_index(answers, &RegistryAnswer::standby_index));
     if (is_done(answers)) return true;
     const MonotonicTime now = std::chrono::steady_clock::now();
     if (now >= deadline || is_refused()) return false;

@@ -65,6 +65,8 @@ class OperatorLinks {
   // Of the latest command in an agreed answer, and the highest that two disks are known to have.
   protocol::LogIndex observed_index_{};
   protocol::LogIndex durable_index_{};
+  // The highest RegistryAnswer::standby_index of two replicas.
+  protocol::LogIndex standby_index_{};
   std::uint32_t partition_count_ = 0;
 };
 
