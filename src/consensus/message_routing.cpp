@@ -14,6 +14,7 @@ class Core::Components::PeerRouter {
   void operator()(const ProposeBlock& /*block*/) { context_.report_malformed(source_); }
   void operator()(const DirectFirmSet& /*firms*/) { context_.report_malformed(source_); }
   void operator()(const LateOrders& /*report*/) { context_.report_malformed(source_); }
+  void operator()(const LaneCredit& /*credit*/) { context_.report_malformed(source_); }
   void operator()(const SignedOrders& /*orders*/) { context_.report_malformed(source_); }
   void operator()(const CommandRequest& /*request*/) { context_.report_malformed(source_); }
   void operator()(const TickRequest& /*request*/) { context_.report_malformed(source_); }

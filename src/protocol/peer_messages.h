@@ -76,6 +76,11 @@ struct LateOrders {
   bool is_missing = false;
 };
 
+// Between lanes: the credit that the sender grants its clients. See credit.h.
+struct LaneCredit {
+  std::uint32_t credit = kMaxCredit;
+};
+
 // Consecutive blocks of one lane. `first_number` is the lane's next block even if `count` is 0.
 struct BlockRange {
   std::uint64_t first_number = 0;
@@ -271,6 +276,7 @@ using PeerMessage =
                  FetchResponse, PositionQuery, PositionAnswer, CheckpointVote, CheckpointQuery,
                  CheckpointCertificate, CheckpointVoteReply, ObjectMessage, CertifyMark,
                  CertificateRepairRequest, CertificateRepairResponse, LogProgress, CheckpointOffer,
-                 CommandRequest, TickRequest, ProposeBlock, DirectFirmSet, LateOrders, Retract>;
+                 CommandRequest, TickRequest, ProposeBlock, DirectFirmSet, LateOrders, Retract,
+                 LaneCredit>;
 
 }  // namespace slotlog::protocol

@@ -37,6 +37,7 @@ inline bool is_lane_message(const protocol::PeerMessage& message) {
   return std::holds_alternative<Echo>(message) || std::holds_alternative<ProposeBlock>(message) ||
          std::holds_alternative<DirectFirmSet>(message) ||
          std::holds_alternative<LateOrders>(message) ||
+         std::holds_alternative<LaneCredit>(message) ||
          std::holds_alternative<SignedOrders>(message) ||
          std::holds_alternative<CommandRequest>(message) ||
          std::holds_alternative<TickRequest>(message);
