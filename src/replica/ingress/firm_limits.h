@@ -17,7 +17,10 @@ namespace slotlog::replica {
 class FirmLimits {
  public:
   explicit FirmLimits(std::uint32_t firm_count)
-      : slots_(firm_count), waste_(firm_count), attach_retries_(firm_count) {}
+      : slots_(firm_count),
+        waste_(firm_count),
+        attach_retries_(firm_count),
+        outdated_keys_(firm_count) {}
 
   // Each commit refunds two orders, so repeats and orders beyond the window are limited to one per
   // commit plus 1,000 per second.
@@ -58,6 +61,12 @@ class FirmLimits {
                                                                         kAttachRetryBurst);
   }
 
+  // Whether a link's first failure to prove the key of `firm` is free, as after a rotation that
+  // some clients have missed. Anyone can use this up, so it must never refuse an attachment.
+  [[nodiscard]] bool excuse_wrong_key(protocol::FirmId firm, MonotonicTime now) {
+    return outdated_keys_[get_value(firm)].try_charge(now, kOutdatedKeyCost, kOutdatedKeyBurst);
+  }
+
   void prefetch_slot(protocol::SessionSlot slot) const { slots_.prefetch_value(slot); }
 
  private:
@@ -70,6 +79,9 @@ class FirmLimits {
   static constexpr Duration kRequestBurst = 32 * kRequestCost;
   static constexpr Duration kAttachRetryCost = std::chrono::milliseconds(100);
   static constexpr Duration kAttachRetryBurst = 32 * kAttachRetryCost;
+  // For 10,000 firms, a tenth of the verifier's time.
+  static constexpr Duration kOutdatedKeyCost = std::chrono::seconds(10);
+  static constexpr Duration kOutdatedKeyBurst = 2 * kOutdatedKeyCost;
   static constexpr int kLateRecordFactor = kWasteFactor * protocol::kSessionsPerFirm;
   static constexpr Duration kLateRecordBurst =
       2 * kLateRecordFactor *
@@ -95,6 +107,7 @@ class FirmLimits {
   protocol::SlotMap<Slot> slots_;
   std::vector<std::array<WasteLimiter<kWasteFactor>, 2>> waste_;
   std::vector<std::array<RateLimiter, 2>> attach_retries_;
+  std::vector<RateLimiter> outdated_keys_;
 };
 
 }  // namespace slotlog::replica

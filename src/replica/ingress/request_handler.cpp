@@ -217,7 +217,8 @@ std::size_t RequestHandler::handle_attach_verdicts() {
     if (connection->is_attach_check_final) {
       connections_->send_response(*connection, AttachResult{verdict.slot, AttachStatus::kWrongKey});
     }
-    count_refused_attach(*connection, is_first_failure ? kVerificationWork : Duration{});
+    const bool is_waste = is_first_failure && !limits_->excuse_wrong_key(firm, now_);
+    count_refused_attach(*connection, is_waste ? kVerificationWork : Duration{});
   });
 }
 

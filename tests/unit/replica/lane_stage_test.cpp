@@ -18,7 +18,7 @@ using link::Role;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr std::uint32_t kFirmCount = 3;
+constexpr std::uint32_t kFirmCount = 32;
 constexpr SessionSlot kSlot = make_session_slot(FirmId{1}, 0);
 constexpr SessionSlot kOtherSlot = make_session_slot(FirmId{2}, 0);
 constexpr link::PeerIdentity kReplica{Role::kReplica, 0};
@@ -287,6 +287,18 @@ TEST_F(LaneStageTest, RetriesWithAWrongKeyAreLimitedWithoutPausingTheLink) {
   for (std::uint32_t number = 0; number < kSessionsPerFirm; ++number) {
     send_request(*link, sign_attach(*link, make_session_slot(FirmId{1}, number), 1));
     EXPECT_THAT(take_attach_statuses(*link), ElementsAre(AttachStatus::kAttached));
+  }
+}
+
+TEST_F(LaneStageTest, OutdatedKeysOfManyFirmsPauseOnlyALinkThatRepeatsThem) {
+  for (const bool is_paused : {false, false, true}) {
+    const auto link = connect_firm(2);
+    send_request(*link, Attach{kOtherSlot});
+    for (std::uint32_t firm = 3; firm < kFirmCount; ++firm) {
+      send_request(*link, sign_attach(*link, make_session_slot(FirmId{firm}, 0), 0));
+    }
+    send_request(*link, make_order(kOtherSlot, 1));
+    EXPECT_EQ(take_sequences().empty(), is_paused);
   }
 }
 
