@@ -73,10 +73,12 @@ Two more rounds, in which the virtual machine itself waited 38 and 86 vCPU-secon
 
 **The target of 20 ms is missed, and what stands in the way** is the busiest firm's window together with signed resends. The tail is before the leader's timestamp, and the busiest firm's p99 is 2.5 to 17 times
 that of the eleventh. A stall of over 10 ms makes every waiting session of a link sign. By the code, the leader then suspends those firms' direct status, for up to 10 s, and a shared link's batch needs
-echoes if any of its firms does. That mechanism was not measured. Two changes remain to try:
+echoes if any of its firms does. That mechanism was not measured.
 
-- While a link commits nothing, only one of its sessions signs. The simulator's clients have one session each, so it cannot check the liveness of that rule yet.
-- A larger window. The session table keeps one window of acknowledgments per session, so this changes the disk format and multiplies the checkpoints' size.
+Now only one session of a link signs per timeout while that link commits nothing. A censored firm whose link has no other commits can wait two more timeouts. **The gain is not shown**: on 24 cores with
+6 to 21 vCPU-seconds of steal time in each run of 3 s, the p99 was 2,936 ms without the rule, 2,198 and 1,351 with it, and 4,043 and 910 with a timeout of 1 s. The simulator's clients have one session each, so it does not check the rule.
+
+A larger window remains to try. The session table keeps one window of acknowledgments per session, so this changes the disk format and multiplies the checkpoints' size.
 
 ## A long path
 

@@ -103,6 +103,10 @@ void LinkedSession::report_commit(MonotonicTime now, MonotonicTime send_time) {
   group_->get_queue_progress().record_commit(now, send_time);
 }
 
+void LinkedSession::report_resend(MonotonicTime now) {
+  group_->get_queue_progress().record_resend(now);
+}
+
 bool LinkedSession::is_order_queued(MonotonicTime send_time, MonotonicTime now) const {
   return group_->get_queue_progress().is_queued(send_time, context_->resend_policy.get_timeout(),
                                                 now);

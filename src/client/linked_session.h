@@ -53,6 +53,7 @@ class alignas(64) LinkedSession final : private SessionEnvironment {
   void send_order(ReplicaSet recipients, ByteSpan order) override;
   [[nodiscard]] link::SendProgress get_send_progress(protocol::ReplicaId replica) const override;
   void report_commit(MonotonicTime now, MonotonicTime send_time) override;
+  void report_resend(MonotonicTime now) override;
   [[nodiscard]] bool is_order_queued(MonotonicTime send_time, MonotonicTime now) const override;
   void send_attach(protocol::ReplicaId replica) override;
   void send_key_proof(protocol::ReplicaId replica) override;

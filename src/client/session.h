@@ -47,6 +47,7 @@ class SessionEnvironment {
   }
   // See QueueProgress, which the sessions of one link share.
   virtual void report_commit(MonotonicTime /*now*/, MonotonicTime /*send_time*/) {}
+  virtual void report_resend(MonotonicTime /*now*/) {}
   [[nodiscard]] virtual bool is_order_queued(MonotonicTime /*send_time*/,
                                              MonotonicTime /*now*/) const {
     return false;

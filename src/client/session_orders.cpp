@@ -257,6 +257,7 @@ void Session::handle_resend_timeout(MonotonicTime now) {
     const Duration elapsed = now - std::max(window_.get_pending(0).send_time, last_resend_time_);
     pacer_.record_wait(std::min(elapsed, policy_->get_backoff(resend_count_)));
   }
+  if (outstanding_count_ > 0) environment_->report_resend(now);
   last_resend_time_ = now;
   resend_deadline_ = now + policy_->draw_backoff(++resend_count_);
   attach_silent_replicas();

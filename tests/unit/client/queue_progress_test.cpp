@@ -25,6 +25,16 @@ TEST(QueueProgressTest, OvertakenOrderIsNotQueued) {
   EXPECT_FALSE(progress.is_queued(kSendTime, kTimeout, kSendTime + kTimeout));
 }
 
+TEST(QueueProgressTest, OneResendDefersTheOthersUntilTheLinkCommits) {
+  QueueProgress progress;
+  progress.record_resend(kSendTime + 10ms);
+  EXPECT_TRUE(progress.is_queued(kSendTime, kTimeout, kSendTime + 19ms));
+  EXPECT_FALSE(progress.is_queued(kSendTime, kTimeout, kSendTime + 20ms));
+  progress.record_commit(kSendTime + 11ms, kSendTime);
+  progress.record_resend(kSendTime + 21ms);
+  EXPECT_FALSE(progress.is_queued(kSendTime, kTimeout, kSendTime + 21ms));
+}
+
 TEST(QueueProgressTest, SlowCommitsDeferAResendByAtMostTheLongestTimeout) {
   QueueProgress progress;
   const MonotonicTime now = kSendTime + ResendPolicy::kMaxTimeout;
