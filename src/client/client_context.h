@@ -4,6 +4,7 @@
 
 #include "client/availability.h"
 #include "client/order_pool.h"
+#include "client/replica_set.h"
 #include "client/resend_policy.h"
 #include "client/write_order.h"
 #include "config/live_config.h"
@@ -52,6 +53,8 @@ struct ClientContext {
   // The results of the current pass.
   std::vector<Outcome> outcomes;
   std::size_t status_change_count = 0;
+  // The replicas that have closed a link.
+  ReplicaSet closing_replicas;
   // The sessions whose automatic number another client has.
   std::vector<SessionHandle> colliding_sessions;
 };

@@ -274,7 +274,21 @@ void Client::Implementation::update_congestion_window(MonotonicTime now) {
       [this] { return std::ranges::any_of(polled_groups_, &LinkGroup::has_unsent_output); });
 }
 
+// A replica also closes single links, as after a key rotation, so only the last one is evidence.
+void Client::Implementation::record_closed_links() {
+  const client::ReplicaSet replicas = std::exchange(context_.closing_replicas, {});
+  for (const protocol::ReplicaId replica : protocol::kReplicaIds) {
+    const auto has_link = [replica](const auto& group) {
+      return group->get_channel(replica).get_link() != nullptr;
+    };
+    if (replicas.contains(replica) && std::ranges::none_of(groups_, has_link)) {
+      context_.availability.record_closed_link(replica);
+    }
+  }
+}
+
 void Client::Implementation::update_availability(MonotonicTime now) {
+  if (context_.closing_replicas != client::ReplicaSet{}) record_closed_links();
   last_pass_time_ = now;
   if (start_up_deadline_ == MonotonicTime::max() && !sessions_.empty()) {
     start_up_deadline_ = now + context_.config.settings.client_grace_period;

@@ -70,6 +70,7 @@ class Client::Implementation {
   std::size_t poll_busy_groups(MonotonicTime now);
   std::size_t maintain_due_groups(MonotonicTime now);
   void update_congestion_window(MonotonicTime now);
+  void record_closed_links();
   void update_availability(MonotonicTime now);
   [[nodiscard]] bool is_connecting(MonotonicTime now) const;
 

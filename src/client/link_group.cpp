@@ -334,7 +334,7 @@ std::size_t LinkGroup::maintain_connection(ReplicaId replica, MonotonicTime now)
       const std::size_t work_count = read_responses(replica, now);
       if (!is_closed || work_count > 0) return work_count;
     }
-    context_->availability.record_closed_link(replica);
+    context_->closing_replicas.set_replica(replica);
     drop_link(replica);
   }
   // Without two links nothing commits, and a delay would cause disconnect entries.

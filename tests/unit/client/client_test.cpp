@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/file_descriptor.h"
+#include "client/availability.h"
 #include "client/session_number_lock.h"
 #include "config/config_file.h"
 #include "config/layout.h"
@@ -295,6 +296,26 @@ TEST_P(ClientTest, RefusesWithTwoSilentReplicasAndResolvesAfterwards) {
   cluster_.is_silent = {};
   commit_order(session);
   EXPECT_EQ(outcomes_.size(), 3U);
+}
+
+TEST_P(ClientTest, ClosedLinksOfOneFirmAreNoEvidenceAgainstTheReplicas) {
+  open_session(0);
+  open_session(1);
+  wait_until([&] {
+    return std::ranges::all_of(client_.get_statistics().replicas, [](const auto& replica) {
+      return replica.link_count == 2 && replica.is_live;
+    });
+  });
+  const MonotonicTime start_time = std::chrono::steady_clock::now();
+  commit_order(open_session(2));
+  for (const ReplicaId replica : protocol::kReplicaIds) {
+    for (link::Link* link : cluster_.list_links(replica)) {
+      if (link->get_peer().id == 1) link->close_link();
+    }
+  }
+  cluster_.is_silent.values.fill(true);
+  wait_until([&] { return !client_.is_available(); });
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time, Availability::kLiveReportTimeout);
 }
 
 TEST_P(ClientTest, NewClientGetsBackPressureUntilTheReplicasAnswer) {
