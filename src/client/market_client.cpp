@@ -71,6 +71,12 @@ class MarketClient::Implementation {
           fmt::format("cannot release session handle {}: it has not ended in partition {}",
                       protocol::get_value(session), partition));
     }
+    // The handle may be reused at once, and the outcome would then name another session.
+    if (std::ranges::count(deferred_outcomes_, session, &MarketOutcome::session) != 0) {
+      throw InputError(fmt::format(
+          "cannot release session handle {}: the next poll() or wait() reports its last outcomes",
+          protocol::get_value(session)));
+    }
     for (Client& client : clients_) client.release_session(session);
     std::erase(sessions_, session);
     std::erase(superseding_sessions_, session);

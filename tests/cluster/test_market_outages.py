@@ -96,7 +96,10 @@ def test_a_number_reopens_while_its_close_waits_for_a_partition(
         client.close_session(session)
         reopened: list[int] = []
         wait_until(lambda: reopened.extend(reopen_number()) or reopened, "the number is free")
+        with pytest.raises(slotlog.InputError, match="reports its last outcomes"):
+            client.release_session(session)
         assert poll_outcomes() == 1 and not outcomes[0].is_committed
+        client.release_session(session)
         commit_order(reopened[0], "AAPL")
         market.start_partitions(1)
         commit_order(reopened[0], "ACME")
