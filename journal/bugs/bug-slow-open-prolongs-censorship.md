@@ -7,6 +7,6 @@ that very timeout, so it confirmed it, and the estimate fell only by an eighth p
 
 **Fix.** The first sample excludes the wait for a resend, like every later one. And a latency below half of the lowest so far starts the estimate again,
 because the first order may have waited through the outage too. Each change by itself fixed one of the two seeds.
-The first order itself can still wait 200 ms.
+The first order itself still has a timeout of 200 ms, but does not wait for it: with the production timeouts, the replicas' delay reports make it sign after 32 ms, and a censored one commits after 54 ms.
 
-**Test.** `CensoredFirstOrderDoesNotKeepTheTimeoutOfASlowOpen`, `FastOrderCorrectsTheTimeoutOfASlowOpenAndFirstOrder`, and both seeds.
+**Test.** `CensoredFirstOrderDoesNotKeepTheTimeoutOfASlowOpen`, `FastOrderCorrectsTheTimeoutOfASlowOpenAndFirstOrder`, `ClientResponses.CensoredFirstOrderDoesNotWaitForTheTimeoutOfASlowOpen`, and both seeds.

@@ -45,7 +45,8 @@ struct ClientContext {
   protocol::PerReplica<std::uint64_t> false_acknowledgment_counts;
   // The highest index that two replicas have reported on disk.
   protocol::LogIndex durable_index{};
-  // Two replicas have refused a link because they run another cluster generation.
+  // Two replicas have refused a link because they run another cluster generation, and no group has
+  // connected to two since.
   bool is_generation_refused = false;
 
   // Whether the current pass is a poll() or a short wait(). A long one gets no further orders.

@@ -322,7 +322,7 @@ std::size_t Client::Implementation::poll_once() {
   polling_loop_.get_idle_strategy().cancel_sleep();
   context_.may_defer_batches = true;
   const MonotonicTime now = Clock::now();
-  call_interval_ = now - last_pass_time_;
+  record_call(now);
   return run_pass(now);
 }
 
@@ -330,7 +330,7 @@ std::size_t Client::Implementation::wait_for_event(Duration timeout) {
   std::size_t total_work_count = 0;
   context_.may_defer_batches = client::BatchDeferral::may_defer_in_wait(
       timeout, context_.uses_shared_memory, context_.resend_policy.get_lowest_latency());
-  call_interval_ = Clock::now() - last_pass_time_;
+  record_call(Clock::now());
   const auto check_events = [&]() -> link::PassResult {
     const MonotonicTime now = Clock::now();
     const std::size_t work_count = run_pass(now);

@@ -26,6 +26,8 @@ class Client::Implementation {
   SubmitStatus submit_order(SessionHandle handle, ByteSpan payload, std::uint64_t user_data);
   void flush_links();
   std::size_t poll_once();
+  // The application has called poll() or wait().
+  void record_call(MonotonicTime now) { call_interval_ = now - last_pass_time_; }
   // The pass of a MarketClient, which has just polled the shared poller.
   std::size_t run_shared_pass(MonotonicTime now, bool may_defer_batches) {
     context_.may_defer_batches = may_defer_batches;

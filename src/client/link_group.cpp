@@ -340,6 +340,7 @@ std::size_t LinkGroup::maintain_connection(ReplicaId replica, MonotonicTime now)
   // Without two links nothing commits, and a delay would cause disconnect entries.
   if (now < connection.next_adoption_time && count_links() >= 2) return 0;
   if (!connection.channel.adopt_link()) return 0;
+  if (count_links() >= 2) context_->is_generation_refused = false;
   connection.attached_count = 0;
   connection.attaching_sessions.clear();
   connection.read_credit = max_read_credit_;

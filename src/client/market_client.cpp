@@ -101,10 +101,12 @@ class MarketClient::Implementation {
 
   std::size_t poll_once() {
     polling_loop_.get_idle_strategy().cancel_sleep();
+    record_call();
     return run_pass(/*may_defer_batches=*/true).work_count;
   }
 
   std::size_t wait_for_event(Duration timeout) {
+    record_call();
     std::size_t work_count = 0;
     const auto check_events = [&] {
       link::PassResult result = run_pass(/*may_defer_batches=*/false);
@@ -187,6 +189,11 @@ class MarketClient::Implementation {
     if (status != SubmitStatus::kAccepted && status != SubmitStatus::kBackPressure) return status;
     return clients_[partition].implementation_->is_refusing() ? SubmitStatus::kUnavailable
                                                               : SubmitStatus::kBackPressure;
+  }
+
+  void record_call() {
+    const MonotonicTime now = MonotonicTime::clock::now();
+    for (Client& client : clients_) client.implementation_->record_call(now);
   }
 
   link::PassResult run_pass(bool may_defer_batches) {

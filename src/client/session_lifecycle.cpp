@@ -11,6 +11,7 @@ namespace slotlog::client {
 namespace {
 
 using protocol::Acknowledgment;
+using protocol::Digest;
 using protocol::EntryType;
 using protocol::kReplicaIds;
 using protocol::ReplicaId;
@@ -193,7 +194,8 @@ void Session::handle_response(ReplicaId replica, const protocol::SessionState& s
     // A replica answers a query without an attachment, so the history is no evidence of one.
     const auto unanswered_count = unanswered_counts_[replica];
     protocol::visit_list<Acknowledgment>(state.history, [&](const Acknowledgment& acknowledgment) {
-      handle_response(replica, acknowledgment, now);
+      // The orders before a history's last 64 KiB have no digest.
+      if (acknowledgment.digest != Digest{}) handle_response(replica, acknowledgment, now);
     });
     unanswered_counts_[replica] = unanswered_count;
   }

@@ -12,7 +12,9 @@ void Session::handle_report(ReplicaId replica, const SessionState& state, Monoto
   reports_.add_report(replica, state, get_id());
   if (reports_.get_disconnect_index() != disconnect_index) ++notice_count_;
   if (state.is_delayed) handle_delay_report(replica, now);
+  const bool had_allowance = pacer_.has_allowance();
   pacer_.set_interval(reports_.get_order_interval(), now);
+  if (pacer_.has_allowance() && !had_allowance) ++notice_count_;
   is_void_ = reports_.get_firm_status() != FirmStatus::kActive || has_day_closed();
   if (std::exchange(is_halted_, reports_.is_halted()) != reports_.is_halted()) {
     ++notice_count_;

@@ -221,9 +221,9 @@ void Session::restart_timers(MonotonicTime now) {
 void Session::handle_resend_timeout(MonotonicTime now) {
   // Two replicas report this generation, but neither acknowledgment arrived. No order was sent
   // under it, so the next generation is safe whichever open won. A session that may not supersede
-  // has to learn whether that open is its own.
+  // has to learn whether that open is its own, and so does one that has to close it.
   const std::uint64_t next_generation = get_quorum_value(next_generations_);
-  if (phase_ == Phase::kOpening && may_supersede_ &&
+  if (phase_ == Phase::kOpening && may_supersede_ && !is_close_requested_ &&
       next_generation > get_generation(window_.get_session())) {
     send_open(next_generation);
     return;

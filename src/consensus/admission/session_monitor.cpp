@@ -73,9 +73,10 @@ void SessionMonitor::detect_own_pause() {
   }
 }
 
-// A session continues after its disconnect entry.
+// A session continues after its disconnect entry. Without a timeout, it never gets that entry.
 bool SessionMonitor::shares_rate_limit(SessionSlot slot) const {
   const SessionCursor& cursor = context_.table.get_cursor(slot);
+  if (context_.settings.disconnect_timeout == Duration{} && is_abandoned(slot)) return false;
   return cursor.is_open && (!cursor.is_disconnected || (has_client(slot) && !is_abandoned(slot)));
 }
 

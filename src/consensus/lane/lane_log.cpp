@@ -9,6 +9,11 @@ Acknowledgment make_acknowledgment(const OrderDescriptor& order, LogIndex index)
   return {order.session, order.sequence, order.digest, index};
 }
 
+// The slot of kCommandSession is also that of firm 0's first session.
+void acknowledge_entry(LaneEnvironment& environment, const Acknowledgment& acknowledgment) {
+  if (acknowledgment.session != kCommandSession) environment.send_acknowledgment(acknowledgment);
+}
+
 }  // namespace
 
 void LaneLog::suspend_blocks(const SuspendBlocks& input) {
@@ -177,7 +182,7 @@ void LaneLog::acknowledge_committed(const Entry& entry, LogIndex index) {
   if (pending_.has_backlog())
     pending_.prefetch_version(entry.descriptor.session, entry.descriptor.sequence);
   if (entry.has_prepared_acknowledgment && !admission_.is_resent(entry.descriptor)) return;
-  context_.environment.send_acknowledgment(make_acknowledgment(entry.descriptor, index));
+  acknowledge_entry(context_.environment, make_acknowledgment(entry.descriptor, index));
 }
 
 // A resend may have come over a newer connection than its batch.
@@ -237,8 +242,8 @@ void LaneLog::commit_run(const LaneRun& run) {
     context_.table.apply_entry(entry, LogIndex{index}, run.has_order_digests);
     const bool was_held = release_entry({entry.session, entry.sequence, entry.type});
     if (was_held && context_.may_report_commits()) {
-      context_.environment.send_acknowledgment(
-          {entry.session, entry.sequence, compute_order_digest(entry), LogIndex{index}});
+      acknowledge_entry(context_.environment, {entry.session, entry.sequence,
+                                               compute_order_digest(entry), LogIndex{index}});
     }
     entries = rest;
     ++index;

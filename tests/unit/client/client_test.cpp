@@ -381,6 +381,16 @@ TEST_P(ClientTest, ReportsAChangedClusterGeneration) {
   EXPECT_THAT(client_.explain_refusal(session), HasSubstr("slotlog recover"));
 }
 
+TEST_P(ClientTest, ForgetsARefusedGenerationOnceTwoReplicasAcceptIt) {
+  const std::uint64_t generation = client_.get_cluster_generation();
+  cluster_.set_generation(generation + 1);
+  wait_for_status(client_.open_session({.firm = 0}), SessionStatus::kRejected);
+  EXPECT_TRUE(client_.find_recovery(generation));
+  cluster_.set_generation(generation);
+  open_session(1);
+  EXPECT_FALSE(client_.find_recovery(generation));
+}
+
 TEST_P(ClientTest, ChoosesFreeSessionNumbersAndReusesClosedOnes) {
   for (std::uint32_t number = 0; number < protocol::kSessionsPerFirm; ++number) {
     EXPECT_EQ(client_.get_identity(open_session(1)), (SessionIdentity{1, number, 1}));

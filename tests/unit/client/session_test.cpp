@@ -679,6 +679,53 @@ TEST_F(SessionTest, OwnOpenDoesNotEndASessionThatMayNotSupersede) {
   EXPECT_EQ(session.get_status(), SessionStatus::kOpen);
 }
 
+TEST_F(SessionTest, CloseDuringAnOpenWithLostAcknowledgmentsIsLogged) {
+  bool drops_acknowledgments = true;
+  filter_response_ = [&](ReplicaId /*replica*/, ClientResponse& response) {
+    return !drops_acknowledgments || !std::holds_alternative<Acknowledgment>(response);
+  };
+  Process& process = start_process();
+  run_for(1ms);
+  ASSERT_EQ(replicas_.get_log().size(), 1U);
+  process.session.request_close();
+  run_for(500ms);
+  drops_acknowledgments = false;
+  run_for(5s);
+  EXPECT_EQ(process.session.get_status(), SessionStatus::kClosed);
+  EXPECT_EQ(replicas_.get_log().size(), 2U);
+}
+
+TEST_F(SessionTest, RemovedRateLimitNotifiesASessionWithoutAllowance) {
+  heartbeat_interval_ = 10ms;
+  Duration order_interval = 1s;
+  filter_response_ = [&](ReplicaId /*replica*/, ClientResponse& response) {
+    auto* state = std::get_if<SessionState>(&response);
+    if (state != nullptr) state->order_interval_ns = order_interval.count();
+    return true;
+  };
+  Process& process = open_process();
+  ASSERT_EQ(process.submit_order(), SubmitStatus::kAccepted);
+  run_for(20ms);
+  ASSERT_EQ(process.submit_order(), SubmitStatus::kBackPressure);
+  const std::uint32_t notice_count = process.session.get_notice_count();
+  order_interval = {};
+  run_for(20ms);
+  EXPECT_GT(process.session.get_notice_count(), notice_count);
+}
+
+TEST_F(SessionTest, ZeroDigestOfAHistoryIsNoFalseAcknowledgment) {
+  Process& process = open_process();
+  process.submit_order();
+  ByteVector history;
+  append_value(history, Acknowledgment{process.session.get_id(), 1, Digest{}, LogIndex{2}});
+  for (const ReplicaId replica : kReplicaIds) {
+    process.session.handle_response(
+        replica, SessionState{make_session_id(kSlot, 2), 1, true, history}, now_);
+    EXPECT_EQ(process.false_counts[replica], 0);
+  }
+  EXPECT_EQ(process.results.at(0).index, LogIndex{});
+}
+
 TEST_F(SessionTest, SlotIsInUseIfTheOnlyTwoReplicasKeepDisagreeing) {
   const Process& current = open_process();
   filter_response_ = [](ReplicaId replica, ClientResponse& response) {

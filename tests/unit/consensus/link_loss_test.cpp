@@ -26,12 +26,18 @@ struct FullBlockStore final : BlockStore {
 class LinkLossTest : public testing::Test, private LaneEnvironment {
  protected:
   // Only the first `heard_count` sessions have a client.
-  explicit LinkLossTest(std::size_t heard_count = kFirmCount) {
+  explicit LinkLossTest(std::size_t heard_count = kFirmCount, Duration disconnect_timeout = 5s)
+      : settings_{.id = ReplicaId{1}, .lane_count = 1, .disconnect_timeout = disconnect_timeout} {
     for (std::uint32_t firm = 0; firm < kFirmCount; ++firm) {
       slots_.push_back(make_session_slot(FirmId{firm}, 0));
       table_.apply_digested_entry({.session = make_session_id(slots_.back(), 1)},
                                   EntryType::kSessionOpen, 0);
     }
+    const ByteVector command =
+        encode_command_payload({{.number = 1, .command = {AdminAction::kSetRateLimit, 0, 1000}}});
+    table_.apply_command(
+        {kCommandSession, make_event_sequence(1), EntryType::kAdministration, command},
+        LogIndex{1});
     while (!is_full_view(view_) || get_leader(view_) != kLeader) view_ = View{get_value(view_) + 1};
     LaneEnvironment& environment = *this;
     lane_.emplace(settings_, LaneId{}, authenticator_, store_, table_, environment);
@@ -69,6 +75,8 @@ class LinkLossTest : public testing::Test, private LaneEnvironment {
   }
 
   std::optional<bool> is_abandoned_;
+  // Of the latest SessionState.
+  Duration order_interval_{};
   std::vector<SessionSlot> slots_;
   std::set<SessionSlot> echoed_slots_;
   std::set<SessionSlot> unlinked_slots_;
@@ -92,11 +100,12 @@ class LinkLossTest : public testing::Test, private LaneEnvironment {
   void send_committed_through(Recipient, const CommittedThrough&, LogIndex) override {}
   void send_session_state(const SessionState& state) override {
     is_abandoned_ = state.is_abandoned;
+    order_interval_ = Duration(state.order_interval_ns);
   }
   bool request_orders(SessionSlot) override { return false; }
   void request_verification(VerificationId, const SignedOrders&) override {}
 
-  const Settings settings_{.id = ReplicaId{1}, .lane_count = 1, .disconnect_timeout = 5s};
+  const Settings settings_;
   const Ed25519Keyring keyring_{crypto::SecretKey::generate_key(), {}, {}};
   const Authenticator authenticator_{{}, keyring_};
   FullBlockStore store_;
@@ -143,6 +152,26 @@ TEST_F(LinkLossTest, SessionIsNotAbandonedWhileItsClientReplacesAVoidKey) {
   EXPECT_EQ(probe_slot(slots_[0]), false);
   run_for(200ms);
   EXPECT_EQ(probe_slot(slots_[0]), true);
+}
+
+class LaneWithoutDisconnectsTest : public LinkLossTest {
+ protected:
+  LaneWithoutDisconnectsTest() : LinkLossTest(kFirmCount, {}) {}
+
+  // The share of firm 0's limit that a second session would get.
+  std::int64_t probe_order_interval_ms() {
+    probe_slot(make_session_slot(FirmId{0}, 1));
+    return order_interval_ / 1ms;
+  }
+};
+
+TEST_F(LaneWithoutDisconnectsTest, DeadClientHasNoShareOfTheRateLimit) {
+  EXPECT_EQ(probe_order_interval_ms(), 2);
+  lane_->handle_link_loss(slots_, /*is_key_void=*/false);
+  run_for(300ms);
+  EXPECT_EQ(probe_order_interval_ms(), 1);
+  lane_->handle_session_query({slots_[0]});
+  EXPECT_EQ(probe_order_interval_ms(), 2);
 }
 
 TEST_F(LinkLossTest, DeadClientIsDisconnectedAfter250Milliseconds) {
