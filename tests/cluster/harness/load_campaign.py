@@ -29,7 +29,9 @@ from harness.waiting import wait_until
 ATTACK_SECONDS = 1.0
 # From the sight of a full view after an outage until no client may refuse an order.
 MAX_RECONNECTION_SECONDS = 1.0
-RATE_PER_CLIENT_PROCESS = 250_000
+# On the network, one thread with a Client per firm sends about 80,000 orders per second.
+RATE_PER_NETWORK_PROCESS = 62_500
+RATE_PER_SHARED_MEMORY_PROCESS = 250_000
 CRASHING_FIRM_COUNT = 4
 GATEWAY_COUNT = 2
 MIN_CORES_FOR_SPINNING = 16
@@ -122,13 +124,13 @@ class LoadCampaign(FaultInjector):
     def _start_clients(self) -> None:
         options = self._options
         self._start_reader()
-        shard_count = -(-options.rate // RATE_PER_CLIENT_PROCESS)
+        is_shm = self._cluster.transport == "shm"
+        process_rate = RATE_PER_SHARED_MEMORY_PROCESS if is_shm else RATE_PER_NETWORK_PROCESS
+        shard_count = -(-options.rate // process_rate)
         spin = ["--spin"] if len(os.sched_getaffinity(0)) >= MIN_CORES_FOR_SPINNING else []
         seed = self._random.getrandbits(32)
         for shard in range(shard_count):
-            # On the network, one thread with a Client per firm cannot send a shard's orders.
-            is_shared = shard % 2 == 0 or self._cluster.transport != "shm"
-            sharing = ["--share-links"] if is_shared else []
+            sharing = ["--share-links"] if shard % 2 == 0 else []
             self._start_client("--rate", options.rate, "--firms", options.firm_count, "--seed",
                                seed, "--shards", shard_count, "--shard", shard, *spin, *sharing)
         self._crashing_path = self._start_crashing_client()

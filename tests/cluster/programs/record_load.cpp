@@ -11,6 +11,7 @@
 #include "bench/client_set.h"
 #include "bench/payload_factory.h"
 #include "cli/command.h"
+#include "config/config_file.h"
 #include "load_record.h"
 
 namespace slotlog {
@@ -24,11 +25,16 @@ std::int64_t get_unix_time_ns() {
   return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
+bool is_network_cluster(const ClientOptions& options) {
+  return config::load_cluster_config(options.cluster_directory).get_transport(link::Role::kFirm) !=
+         config::Transport::kSharedMemory;
+}
+
 class LoadRecorder {
  public:
   LoadRecorder(const ClientOptions& options, std::vector<bench::FirmLoad> loads, std::uint64_t seed,
                const std::filesystem::path& output_path, bool shares_links)
-      : clients_(options, /*has_client_per_session=*/!shares_links),
+      : clients_(options, /*has_client_per_session=*/!shares_links, is_network_cluster(options)),
         payloads_(seed),
         queue_(loads.size()),
         file_(output_path) {
