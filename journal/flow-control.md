@@ -80,9 +80,8 @@ One session's window is already shorter than the target, so the credit changes l
 | 1 | 88 | 37, 54, 68 |
 | 8 | 382 | 38, 49, 72 |
 
-One session gains under twice the median, because the credit never falls below half of what the busiest session has in flight. Eight get a share each, and that case is expected to fail.
-No enforcement was built. A leader that holds back a firm's signed orders looks like a censor to its followers, and a replica that pauses a shared link also stops the link's other firms.
-An operator's rate limit avoids both, because it is in the log.
+One session gains under twice the median, because the credit never falls below half of what the busiest session has in flight. Eight got a share each, until the replicas
+[enforced a share per firm](firm-shares.md).
 
 ## 4 KB orders
 

@@ -42,10 +42,13 @@ class Client::Implementation {
   [[nodiscard]] const client::ClientContext& get_context() const { return context_; }
   [[nodiscard]] bool is_available() const { return is_available_; }
   [[nodiscard]] bool is_refusing() const { return is_refusing_; }
+  // A firm's busy sessions divide its credit.
   [[nodiscard]] bool has_credit(const client::LinkedSession& linked) const {
-    return linked.get_group().get_granted_credit().permits_order(
-        linked.get_session().get_used_credit(),
-        context_.resend_policy.get_lowest_latency() + call_interval_);
+    const client::GrantedCredit& credit = linked.get_group().get_granted_credit();
+    return !credit.has_limit() ||
+           credit.permits_order(
+               linked.get_session().get_used_credit() * linked.count_busy_sessions_of_firm(),
+               context_.resend_policy.get_lowest_latency() + call_interval_);
   }
   [[nodiscard]] bool is_congested(const client::Session& session) const {
     return !context_.uses_shared_memory &&

@@ -15,6 +15,7 @@ class GrantedCredit {
   void record_grant(protocol::ReplicaId replica, std::uint32_t credit);
   void forget_grant(protocol::ReplicaId replica) { record_grant(replica, protocol::kMaxCredit); }
 
+  [[nodiscard]] bool has_limit() const { return credit_ != protocol::kMaxCredit; }
   // Whether a session with `used_bytes` outstanding may send one more order, of any size. So one
   // with none outstanding always may. `own_delay` is the part of the round trip that is no queue.
   [[nodiscard]] bool permits_order(std::size_t used_bytes, Duration own_delay) const {

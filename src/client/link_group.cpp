@@ -98,6 +98,10 @@ bool LinkGroup::admit_firm(const link::Credentials& credentials) {
 }
 
 void LinkGroup::add_session(LinkedSession& session) {
+  const auto same_firm =
+      std::ranges::find(sessions_, get_firm(session.get_slot()),
+                        [](const LinkedSession* other) { return get_firm(other->get_slot()); });
+  if (same_firm != sessions_.end()) session.join_firm(**same_firm);
   session.set_group_index(sessions_.size());
   sessions_.push_back(&session);
   visits_.emplace_back();
@@ -107,7 +111,8 @@ void LinkGroup::add_session(LinkedSession& session) {
   begin_transition();
 }
 
-void LinkGroup::remove_session(const LinkedSession& session) {
+void LinkGroup::remove_session(LinkedSession& session) {
+  session.leave_firm();
   const std::size_t index = session.get_group_index();
   for (Connection& connection : connections_) {
     if (index < connection.attached_count) --connection.attached_count;

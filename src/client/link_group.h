@@ -31,7 +31,7 @@ class LinkGroup final : private MultiplexerEnvironment {
   // `session` must outlive the group's last use.
   void add_session(LinkedSession& session);
   // `session` must have ended. A group without sessions must be destroyed.
-  void remove_session(const LinkedSession& session);
+  void remove_session(LinkedSession& session);
   [[nodiscard]] bool has_sessions() const { return !sessions_.empty(); }
   // For the session with that LinkedSession::get_group_index(). maintain_group() visits it only
   // while it has orders, at its deadline, and after request_visit(), which must follow any other

@@ -61,6 +61,21 @@ LinkedSession::LinkedSession(ClientContext& context, LinkGroup& group, SessionHa
   }
 }
 
+void LinkedSession::leave_firm() {
+  LinkedSession* previous = this;
+  while (previous->next_of_firm_ != this) previous = previous->next_of_firm_;
+  previous->next_of_firm_ = next_of_firm_;
+  next_of_firm_ = this;
+}
+
+std::size_t LinkedSession::count_busy_sessions_of_firm() const {
+  std::size_t session_count = 1;
+  for (const LinkedSession* other = next_of_firm_; other != this; other = other->next_of_firm_) {
+    session_count += other->session_.get_outstanding_count() > 0;
+  }
+  return session_count;
+}
+
 void LinkedSession::publish_status() {
   group_->request_visit(group_index_);
   const SessionStatus status = session_.get_status();

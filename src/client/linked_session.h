@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <utility>
 
 #include "base/prefetch.h"
 #include "client/client_context.h"
@@ -29,6 +30,13 @@ class alignas(64) LinkedSession final : private SessionEnvironment {
   [[nodiscard]] std::size_t get_group_index() const { return group_index_; }
   void set_group_index(std::size_t index) { group_index_ = static_cast<std::uint32_t>(index); }
   [[nodiscard]] protocol::SessionSlot get_slot() const { return slot_; }
+
+  // `other` is a session of the same firm and group. leave_firm() must precede the destruction of
+  // a session that others outlive.
+  void join_firm(LinkedSession& other) { next_of_firm_ = std::exchange(other.next_of_firm_, this); }
+  void leave_firm();
+  // This session, and those that it has joined which have outstanding orders.
+  [[nodiscard]] std::size_t count_busy_sessions_of_firm() const;
 
   // Starts loading the members that an order touches.
   void prefetch_members() const {
@@ -79,6 +87,8 @@ class alignas(64) LinkedSession final : private SessionEnvironment {
   Session session_;
   std::string rejection_;
   SessionOptions options_;
+  // A circular list.
+  LinkedSession* next_of_firm_ = this;
 };
 
 }  // namespace slotlog::client

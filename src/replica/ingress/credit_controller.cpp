@@ -1,6 +1,9 @@
 #include "replica/ingress/credit_controller.h"
 
+#include <array>
 #include <cmath>
+
+#include "protocol/codec.h"
 
 namespace slotlog::replica {
 
@@ -32,6 +35,10 @@ constexpr double kMaxChangeFactor = 1.25;
 // Of what the busiest session has in flight.
 constexpr double kMinCreditFraction = 0.5;
 
+constexpr Duration kAnnouncementInterval = 1ms;
+// After this, a peer counts as granting the maximum, as it does for a client without a link to it.
+constexpr Duration kPeerCreditTimeout = 20ms;
+
 }  // namespace
 
 void CreditController::begin_pass(MonotonicTime now) {
@@ -50,8 +57,51 @@ void CreditController::begin_sweep() {
   if (!std::exchange(has_unread_input_, false)) backlog_time_ = now_;
 }
 
+void CreditController::rank_usage(FirmId firm, std::uint32_t credit_bytes) {
+  if (firm != busiest_firm_) second_usage_bytes_ = std::min(credit_bytes, max_usage_bytes_);
+  if (credit_bytes <= max_usage_bytes_) return;
+  busiest_firm_ = firm;
+  max_usage_bytes_ = credit_bytes;
+}
+
+std::optional<LaneCredit> CreditController::take_announcement() {
+  if (std::min(credit_, announced_credit_) == kMaxCredit ||
+      now_ < announcement_time_ + kAnnouncementInterval) {
+    return std::nullopt;
+  }
+  announcement_time_ = now_;
+  announced_credit_ = credit_;
+  return LaneCredit{credit_};
+}
+
+bool CreditController::handle_peer_message(ReplicaId peer, ByteSpan message) {
+  if (message.empty() || message[0] != kMessageType<PeerMessage, LaneCredit>) return false;
+  const auto announcement = decode_value<LaneCredit>(message.subspan(1));
+  if (announcement) peer_credits_[peer] = {std::min(announcement->credit, kMaxCredit), now_};
+  return announcement.has_value();
+}
+
+// This replica's own element of `peer_credits_` has the maximum.
+std::uint32_t CreditController::compute_median_credit() const {
+  std::array<std::uint32_t, kReplicaCount + 1> credits{credit_};
+  std::ranges::transform(peer_credits_.values, credits.begin() + 1, [this](const PeerCredit& peer) {
+    return now_ < peer.arrival_time + kPeerCreditTimeout ? peer.credit : kMaxCredit;
+  });
+  std::ranges::sort(credits);
+  return credits[1];
+}
+
+// The credit allows a session at most the first rate, however long its path is. A client may know
+// of a higher credit, so a share is also at least what sessions of two firms have lately sent.
+double CreditController::compute_share_rate() const {
+  return std::max(median_credit_ / Seconds(kCreditLatency).count(), second_session_rate_);
+}
+
 void CreditController::finish_period() {
   const Period period = std::exchange(period_, {});
+  // The first period starts at the clock's epoch.
+  const Seconds grant_time = std::min<Duration>(period.duration, 1s);
+  shares_.grant_bytes(static_cast<std::int64_t>(compute_share_rate() * grant_time.count()));
   if (now_ - interval_start_time_ >= kMinInterval) finish_interval();
   const double busy_fraction = Seconds(period.busy_time) / period.duration;
   busy_fraction_ += kBusyFractionWeight * (busy_fraction - busy_fraction_);
@@ -68,11 +118,13 @@ void CreditController::finish_period() {
   if (credit >= kMaxCredit) unlimited_time_ = now_;
   if (now_ - unlimited_time_ < kMinOverloadDuration) credit = kMaxCredit;
   credit_ = static_cast<std::uint32_t>(std::clamp<double>(credit, kOrderCreditBytes, kMaxCredit));
+  median_credit_ = compute_median_credit();
 }
 
 void CreditController::finish_interval() {
   const Seconds duration = now_ - std::exchange(interval_start_time_, now_);
   max_session_rate_ = std::exchange(max_usage_bytes_, 0) / duration.count();
+  second_session_rate_ = std::exchange(second_usage_bytes_, 0) / duration.count();
   ++interval_number_;
 }
 

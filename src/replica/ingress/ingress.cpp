@@ -25,6 +25,7 @@ constexpr std::size_t kBytesPerShare = 256;
 
 constexpr Duration kFailedReadWork = 200ns;
 constexpr Duration kVerifierRetryDelay = 100us;
+constexpr Duration kShareRetryDelay = 100us;
 constexpr Duration kLivenessInterval = 20ms;
 constexpr Duration kMaxLivenessInterval = 200ms;
 constexpr Duration kDrainTimeout = 50ms;
@@ -84,6 +85,18 @@ void Ingress::find_ready_links() {
       }
     }
   }
+  if (credits_->has_limit()) skip_links_over_share();
+}
+
+// The decision holds for the whole sweep, so a firm's links take equal turns. It delays no other
+// firm, and no block: read_connections() still reads the links that one waits for.
+void Ingress::skip_links_over_share() {
+  const std::size_t skipped_count = std::erase_if(ready_positions_, [this](std::size_t position) {
+    const Connection& connection = *connections_->get_connections()[position];
+    return !connection.has_other_firms && !connection.close_time &&
+           credits_->exceeds_share(connection.firm);
+  });
+  if (skipped_count != 0) retry_time_ = now_ + kShareRetryDelay;
 }
 
 void Ingress::prefetch_ready_link(std::size_t index) const {

@@ -26,6 +26,7 @@ class Ingress {
  private:
   std::size_t adopt_links();
   void find_ready_links();
+  void skip_links_over_share();
   void prefetch_ready_link(std::size_t index) const;
   std::size_t read_connection(Connection& connection);
   void continue_liveness_round();

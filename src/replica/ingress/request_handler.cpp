@@ -63,6 +63,7 @@ bool RequestHandler::admit_order(Connection& connection, SessionSlot slot) {
 void RequestHandler::handle_request(Connection& connection, const Order& order) {
   if (order.type == EntryType::kOrder && !lane_->needs_orders()) return;
   if (!admit_order(connection, get_slot(order.session))) return;
+  credits_->charge_orders(get_firm(order.session), 1, order.payload.size());
   latency_sampler_->record_order(order, now_);
   lane_->handle_order(order, compute_order_digest(order));
 }
@@ -118,6 +119,7 @@ void RequestHandler::handle_request(Connection& connection, const SignedOrders& 
   // A delayed client signs each order once, which its commits pay for.
   if (check_attached(connection, slot) &&
       (admit_orders(slot, orders.order_count) || check_request_rate(connection, slot))) {
+    credits_->charge_orders(get_firm(slot), orders.order_count, orders.orders.size());
     lane_->handle_signed_orders(orders);
   }
 }

@@ -80,10 +80,17 @@ std::size_t LaneStage::read_peers() {
   std::size_t message_count = 0;
   for (const ReplicaId peer : peers_) {
     message_count += reader_.read_messages(peer, peer_links_.replicas[peer], [&](ByteSpan message) {
-      lane_->handle_peer_message(peer, message);
+      if (!credits_.handle_peer_message(peer, message)) lane_->handle_peer_message(peer, message);
     });
   }
   return message_count;
+}
+
+void LaneStage::announce_credit() {
+  const std::optional<LaneCredit> announcement = credits_.take_announcement();
+  if (!announcement) return;
+  const ByteSpan message = encode_message<PeerMessage>(*announcement, message_buffer_);
+  for (const ReplicaId peer : peers_) router_.send_to_replica(peer, message);
 }
 
 std::size_t LaneStage::run_maintenance() {
@@ -91,6 +98,7 @@ std::size_t LaneStage::run_maintenance() {
   for (const ReplicaId peer : peers_) {
     reader_.get_limiter(peer).set_unneeded(shared_status_->is_unneeded(peer));
   }
+  announce_credit();
   return peer_links_.update_links(channel_->peer_links) + ingress_.maintain_links(now_) +
          channel_->commands.consume_values<CommandRequest>(
              1, [this](const CommandRequest& request) { lane_->handle_command(request); }) +

@@ -30,6 +30,7 @@ class LaneStage final : public Stage {
   std::size_t read_peers();
   std::size_t read_core_inputs();
   std::size_t read_awaited_links();
+  void announce_credit();
   std::size_t run_maintenance();
   void send_outputs();
 
@@ -46,6 +47,7 @@ class LaneStage final : public Stage {
   Ingress ingress_;
   PeerReader reader_;
 
+  ByteVector message_buffer_;
   MonotonicTime now_{};
   MonotonicTime maintenance_time_{};
 };

@@ -42,7 +42,7 @@ void ReplicaProcess::LaneThread::receive_engine_record(const EngineRecord& recor
 
 void ReplicaProcess::LaneThread::schedule_pass(MonotonicTime time) {
   const Duration max_delay = world_.parameters.max_pass_delay;
-  time = std::max(time, process_.get_time());
+  time = std::max({time, process_.get_time(), work_end_time_});
   if (pass_time_ <= time + max_delay) return;
   pass_time_ = time + world_.random.draw_duration(1us, max_delay);
   process_.run_in_background(pass_time_ - process_.get_time(), [this, pass_time = pass_time_] {
@@ -55,25 +55,72 @@ void ReplicaProcess::LaneThread::run_pass() {
   pass_time_ = MonotonicTime::max();
   lane_.set_time(process_.get_time());
   credits_.begin_pass(process_.get_time());
-  credits_.begin_sweep();
+  work_end_time_ = process_.get_time();
   for (; !core_inputs_.empty() && !world_.random.draw_chance(5); core_inputs_.pop_front()) {
     lane_.handle_core_message(core_inputs_.front());
   }
-  for (; !inbox_.empty(); inbox_.pop_front()) handle_message(inbox_.front());
+  if (sweep_.empty()) credits_.begin_sweep();
+  for (; !inbox_.empty(); inbox_.pop_front()) {
+    Envelope& envelope = inbox_.front();
+    if (envelope.source.is_replica() || world_.parameters.work_per_order == Duration{}) {
+      handle_message(envelope);
+    } else {
+      links_[FirmId{envelope.source.index}].push_back(std::move(envelope));
+    }
+  }
+  read_links();
   for (const auto& [id, order_digests, command_count] : std::exchange(verifications_, {})) {
     --outstanding_verification_count_;
     lane_.handle_verification(id, order_digests, command_count);
   }
   if (const auto command = std::exchange(command_, {})) lane_.handle_command({*command});
   if (const auto record = std::exchange(engine_record_, {})) lane_.handle_engine_record(*record);
+  if (const auto announcement = credits_.take_announcement()) {
+    ByteVector buffer;
+    for (const ReplicaId peer : list_peers(process_.id_)) {
+      send_to_replica(peer, encode_message<PeerMessage>(*announcement, buffer));
+    }
+  }
   lane_.finish_pass();
-  schedule_pass(core_inputs_.empty() ? lane_.get_next_deadline() : process_.get_time());
+  schedule_pass(core_inputs_.empty() && links_.empty() ? lane_.get_next_deadline()
+                                                       : process_.get_time());
+}
+
+// As in replica::Ingress.
+void ReplicaProcess::LaneThread::read_links() {
+  for (const FirmId firm : std::exchange(awaited_links_, {})) read_link(firm);
+  if (sweep_.empty()) {
+    for (const auto& [firm, messages] : links_) {
+      if (!credits_.exceeds_share(firm)) sweep_.push_back(firm);
+    }
+  }
+  const MonotonicTime end_time = work_end_time_ + kOrdersPerTurn * world_.parameters.work_per_order;
+  for (; !sweep_.empty() && work_end_time_ < end_time; sweep_.pop_front())
+    read_link(sweep_.front());
+}
+
+void ReplicaProcess::LaneThread::read_link(FirmId firm) {
+  std::deque<Envelope>& messages = links_[firm];
+  const MonotonicTime end_time = work_end_time_ + kOrdersPerTurn * world_.parameters.work_per_order;
+  for (; !messages.empty() && work_end_time_ < end_time; messages.pop_front()) {
+    handle_message(messages.front());
+  }
+  if (!messages.empty()) return credits_.record_unread_input();
+  links_.erase(firm);
+}
+
+bool ReplicaProcess::LaneThread::request_orders(SessionSlot slot) {
+  if (!links_.contains(get_firm(slot))) return false;
+  awaited_links_.insert(get_firm(slot));
+  return true;
 }
 
 void ReplicaProcess::LaneThread::handle_message(const Envelope& envelope) {
   const Address source = envelope.source;
-  if (source.is_replica())
+  if (source.is_replica()) {
+    if (credits_.handle_peer_message(source.get_replica_id(), envelope.bytes)) return;
     return lane_.handle_peer_message(source.get_replica_id(), envelope.bytes);
+  }
   static_cast<void>(dispatch_message<ClientRequest>(
       envelope.bytes, [&](const auto& request) { handle_request(source, request); }));
 }
@@ -102,12 +149,15 @@ void ReplicaProcess::LaneThread::handle_request(Address client, const OrderBatch
       credits_.record_order(get_slot(order.session), order.payload.size());
     }
   }
+  work_end_time_ += received.source.order_count * world_.parameters.work_per_order;
   batches_.push_back({FirmId{client.index}, {batch.orders.begin(), batch.orders.end()}});
   lane_.handle_batch(received);
 }
 
 void ReplicaProcess::LaneThread::handle_request(Address client, const SignedOrders& orders) {
-  if (is_attached(client, get_slot(orders.session))) lane_.handle_signed_orders(orders);
+  if (!is_attached(client, get_slot(orders.session))) return;
+  credits_.charge_orders(get_firm(orders.session), orders.order_count, orders.orders.size());
+  lane_.handle_signed_orders(orders);
 }
 
 void ReplicaProcess::LaneThread::handle_request(Address client, const Attach& attach) {

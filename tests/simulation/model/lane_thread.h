@@ -24,6 +24,7 @@ class ReplicaProcess::LaneThread final : private consensus::LaneEnvironment {
 
  private:
   static constexpr std::size_t kBacklogThreshold = 16;
+  static constexpr int kOrdersPerTurn = 32;
 
   struct Verification {
     consensus::VerificationId id;
@@ -38,6 +39,8 @@ class ReplicaProcess::LaneThread final : private consensus::LaneEnvironment {
 
   void schedule_pass(MonotonicTime time);
   void run_pass();
+  void read_links();
+  void read_link(protocol::FirmId firm);
   void handle_message(const Envelope& envelope);
   void handle_request(Address client, const protocol::Order& order);
   void handle_request(Address client, const protocol::OrderBatch& batch);
@@ -68,8 +71,7 @@ class ReplicaProcess::LaneThread final : private consensus::LaneEnvironment {
                               const protocol::CommittedThrough& committed,
                               protocol::LogIndex required_index) override;
   void send_session_state(const protocol::SessionState& state) override;
-  // Each pass reads every link.
-  bool request_orders(protocol::SessionSlot /*slot*/) override { return false; }
+  bool request_orders(protocol::SessionSlot slot) override;
   void request_verification(consensus::VerificationId id,
                             const protocol::SignedOrders& orders) override;
 
@@ -80,6 +82,12 @@ class ReplicaProcess::LaneThread final : private consensus::LaneEnvironment {
   replica::CreditController credits_{world_.parameters.get_firm_count()};
   MonotonicTime pass_time_ = MonotonicTime::max();
   std::deque<Envelope> inbox_;
+  // With ClusterParameters::work_per_order: the links with unread input, those of them that the
+  // sweep has yet to read or that a block waits for, and until when the lane is busy.
+  std::map<protocol::FirmId, std::deque<Envelope>> links_;
+  std::deque<protocol::FirmId> sweep_;
+  std::set<protocol::FirmId> awaited_links_;
+  MonotonicTime work_end_time_{};
   std::deque<ByteVector> core_inputs_;
   std::optional<protocol::SignedCommand> command_;
   std::optional<protocol::EngineRecord> engine_record_;

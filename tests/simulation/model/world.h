@@ -66,6 +66,9 @@ struct ClusterParameters {
   std::size_t inbox_capacity = 512;
   // The longest time from an input to the pass that handles it.
   Duration max_pass_delay = std::chrono::microseconds(10);
+  // If not 0, a lane reads the firms' links in turns, and takes this long for each batched order.
+  // Otherwise its capacity has no limit.
+  Duration work_per_order{};
   // The core hashes one step after each pass, as in a replica. Otherwise hashing takes no time.
   bool hashes_between_passes = false;
 

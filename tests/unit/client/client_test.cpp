@@ -102,6 +102,28 @@ TEST_P(ClientTest, CreditLimitsABusySessionButNotAQuietOne) {
   wait_until([&] { return fill_window(busy_session) == protocol::kSessionWindow; });
 }
 
+// The credit grows with the poll interval, so the counts are compared between two polls.
+TEST_P(ClientTest, BusySessionsOfAFirmDivideItsCredit) {
+  const auto lane_count = static_cast<std::uint32_t>(cluster_.get_config().settings.lane_count);
+  const std::array sessions{open_session(0), open_session(0), open_session(0)};
+  const SessionHandle other_firm_session = open_session(lane_count);
+  client_.close_session(sessions[1]);
+  wait_for_status(sessions[1], SessionStatus::kClosed);
+  client_.release_session(sessions[1]);
+  wait_until([&] { return fill_window(sessions[0]) == protocol::kSessionWindow; });
+  cluster_.liveness.credit = 1024;
+  wait_until([&] {
+    wait_until([&] {
+      return client_.get_outstanding_count(sessions[2]) == 0 &&
+             client_.get_outstanding_count(other_firm_session) == 0;
+    });
+    const std::size_t whole_count = fill_window(sessions[0]);
+    return whole_count >= 4 && whole_count < protocol::kSessionWindow &&
+           fill_window(other_firm_session) == whole_count &&
+           fill_window(sessions[2]) == (whole_count + 1) / 2;
+  });
+}
+
 TEST_P(ClientTest, ReusesTheHandleOfAReleasedSession) {
   SessionHandle session = open_session(0);
   const SessionHandle other_session = open_session(1);

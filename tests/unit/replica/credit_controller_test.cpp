@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/codec.h"
+
 namespace slotlog::replica {
 namespace {
 
@@ -122,6 +124,71 @@ TEST_F(CreditControllerTest, SessionThatIgnoresItsCreditDoesNotStarveTheOthers) 
     run_pass(0, kOrdersPerPass, 2ms, kOrdersPerPass * kOrderWork);
   }
   EXPECT_GT(controller_.get_credit(), kMaxCredit / 2);
+}
+
+// This replica sees no queue, and its peers announce `peer_credits_`.
+class FirmShareTest : public CreditControllerTest {
+ protected:
+  // Every 100 us, each firm that is within its share sends its element of `order_counts` on each of
+  // its sessions. Firm 0 has `session_count`, and the others one. Returns each firm's total.
+  std::vector<std::size_t> send_orders(const std::vector<std::size_t>& order_counts,
+                                       std::uint32_t session_count = 1) {
+    std::vector<std::size_t> totals(order_counts.size());
+    for (int step = 0; step < 1000; ++step, now_ += 100us) {
+      controller_.begin_pass(now_);
+      for (const auto& [peer, credit] : peer_credits_) {
+        EXPECT_TRUE(controller_.handle_peer_message(
+            peer, encode_message<PeerMessage>(LaneCredit{credit}, buffer_)));
+      }
+      for (std::uint32_t firm = 0; firm < totals.size(); ++firm) {
+        if (controller_.exceeds_share(FirmId{firm})) continue;
+        const std::uint32_t firm_session_count = firm == 0 ? session_count : 1;
+        for (std::uint32_t count = 0; count < order_counts[firm] * firm_session_count; ++count) {
+          controller_.record_order(make_session_slot(FirmId{firm}, count % firm_session_count),
+                                   kPayloadSize);
+          ++totals[firm];
+        }
+      }
+    }
+    return totals;
+  }
+
+  // Allows 10 orders per step.
+  static constexpr std::uint32_t kCredit = 20 * kOrderBytes;
+
+  std::map<ReplicaId, std::uint32_t> peer_credits_{{ReplicaId{1}, kCredit}, {ReplicaId{2}, 1}};
+  ByteVector buffer_;
+};
+
+TEST_F(FirmShareTest, FirmGetsOneShareOfTheMedianCredit) {
+  for (const std::uint32_t session_count : {1, 8}) {
+    const auto totals = send_orders({80 / session_count, 10, 10}, session_count);
+    EXPECT_NEAR(static_cast<double>(totals[0]), 10'000, 1000);
+    EXPECT_EQ(totals[1], 10'000U);
+  }
+}
+
+TEST_F(FirmShareTest, FirmsThatObeyAHigherCreditAreNotDelayed) {
+  EXPECT_EQ(send_orders({15, 15, 15}), std::vector<std::size_t>(3, 15'000));
+}
+
+TEST_F(FirmShareTest, OnePeerLimitsNoFirm) {
+  send_orders({80});
+  peer_credits_.erase(ReplicaId{1});
+  send_orders({80});
+  EXPECT_EQ(send_orders({80})[0], 80'000U);
+}
+
+TEST_F(CreditControllerTest, AnnouncesOnlyALimitAndItsEnd) {
+  run_busy_passes(20ms, 100us);
+  EXPECT_FALSE(controller_.take_announcement());
+  run_overload(20ms, 10us);
+  EXPECT_LT(controller_.take_announcement().value().credit, kMaxCredit);
+  EXPECT_FALSE(controller_.take_announcement());
+  run_light_load(5ms, 10us);
+  EXPECT_EQ(controller_.take_announcement().value().credit, kMaxCredit);
+  run_light_load(5ms, 10us);
+  EXPECT_FALSE(controller_.take_announcement());
 }
 
 }  // namespace

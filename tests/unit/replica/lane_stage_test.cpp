@@ -148,6 +148,9 @@ class LaneStageTest : public testing::Test {
   link::Endpoint endpoint_ =
       link::UnixEndpoint{testing::TempDir() + "slotlog-ingress-" + std::to_string(getpid())};
   link::Listener listener_{make_credentials(kReplica), {{endpoint_}, {Role::kFirm}}};
+  link::Endpoint peer_endpoint_ =
+      link::UnixEndpoint{testing::TempDir() + "slotlog-peer-" + std::to_string(getpid())};
+  link::Listener peer_listener_{make_credentials(kReplica), {{peer_endpoint_}, {Role::kReplica}}};
   link::Poller poller_;
   LinkRegistry registry_;
   // The replica's end of the latest link.
@@ -408,6 +411,45 @@ TEST_F(LaneStageTest, OverloadLowersTheCreditOfAcknowledgmentsAndReports) {
   EXPECT_EQ(acknowledgments.back().credit, kOrderCreditBytes);
   now_ += 20ms;
   EXPECT_LT(take_responses<Liveness>(*link).at(0).credit, kMaxCredit);
+}
+
+TEST_F(LaneStageTest, FirmOverItsShareWaitsExceptOnASharedLinkOrForABlock) {
+  constexpr SessionSlot kSharedSlot = make_session_slot(FirmId{1}, 1);
+  const auto link = connect_firm(1);
+  const auto shared_link = connect_firm(1);
+  send_request(*link, Attach{kSlot});
+  send_request(*shared_link, Attach{kSharedSlot});
+  send_request(*shared_link, sign_attach(*shared_link, kOtherSlot, 2));
+  send_batch(*link, {make_order(kSlot, 1)});
+  run_until_idle();
+  consensus::BatchSource source = lane_->batch_source;
+  source.order_count = 128;
+  link::Connector connector(make_credentials({Role::kReplica, 1}), {peer_endpoint_, kReplica});
+  registry_.lend_link(wait_for_link(peer_listener_), channels_.lanes[0]->peer_links);
+  const auto peer_link = wait_for_link(connector);
+  for (const MonotonicTime end_time = now_ + 25ms; now_ < end_time; now_ += 100us) {
+    peer_link->send(encode_message<PeerMessage>(LaneCredit{1}, buffer_));
+    stage_.run_pass(now_);
+    ASSERT_TRUE(environment_->send_batch_acknowledgment(source, {1, LogIndex{9}}));
+  }
+  const auto announcement = decode_message<PeerMessage>(peer_link->receive(read_buffer_).value());
+  EXPECT_LT(std::get<LaneCredit>(announcement.value()).credit, kMaxCredit);
+
+  constexpr std::size_t kBurstCount = FirmShares::kBurstBytes / kOrderCreditBytes;
+  for (std::size_t count = 0; count <= kBurstCount; count += kMaxOrderBatchCount) {
+    send_batch(*link, std::vector(kMaxOrderBatchCount, make_order(kSlot, 2)));
+    run_until_idle();
+  }
+  static_cast<void>(take_sequences());
+  send_batch(*link, {make_order(kSlot, 3)});
+  send_batch(*shared_link, {make_order(kSharedSlot, 4)});
+  EXPECT_THAT(take_sequences(), ElementsAre(4));
+  EXPECT_TRUE(environment_->request_orders(kSlot));
+  EXPECT_THAT(take_sequences(), ElementsAre(3));
+  send_batch(*link, {make_order(kSlot, 5)});
+  EXPECT_THAT(take_sequences(), IsEmpty());
+  now_ += 30ms;
+  EXPECT_THAT(take_sequences(), ElementsAre(5));
 }
 
 TEST_F(LaneStageTest, RefusesASupersededLink) {
