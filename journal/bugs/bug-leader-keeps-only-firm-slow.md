@@ -9,5 +9,7 @@
   With a smaller allowance for signed samples instead, it stayed in 40.
   Side by side on a busy host, the finder's script ended above 30 ms in 1 of 15 runs, both with this fix and without the earlier one.
 - **Cost:** While a host delays blocks by over `minimum_failure_timeout_us`, a lane's only firm can again cause view changes, at the bounded rate.
-  That showed once on a busy host. It has no test: 116 simulated runs with pauses for 10 to 50% of the time and delays of up to 300 ms changed no view.
+  That showed once on a busy host, and in none of 116 simulated runs with pauses for 10 to 50% of the time and delays of up to 300 ms.
+  It did show on a path with a round trip of 12 ms, where every block is that slow: a firm that delayed its orders to one member by 70 to 80 ms changed the view.
+  The limit is therefore at least four round trips (`SingleFirm.OnlyFirmOfALaneThatDelaysItsOrdersOnALongPathCausesNoViewChange`).
 - **Test:** `LatencyBound.SlowLeaderOfTheOnlyFirmIsReplacedOnAHostThatWithholdsCycles`.

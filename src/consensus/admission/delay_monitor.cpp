@@ -10,6 +10,8 @@ constexpr int kMinLateSamples = 8;
 // On a long path the failure timeout is only two to four delay thresholds, which consecutive pauses
 // of a correct member fill. These round trips are 16 to 32 thresholds, as the limit is in a rack.
 constexpr int kRoundTripsPerLimit = 256;
+// A block commits within this many on a long path, which is half of the delay threshold there.
+constexpr int kRoundTripsPerCommit = 4;
 // A late sample adds this to its firm's score, and a prompt one subtracts 1. The firm should sign
 // once the score is at the threshold, and has been above 0 for two failure timeouts.
 constexpr unsigned kLateSampleScore = 2;
@@ -157,8 +159,9 @@ void DelayMonitor::discount_own_pauses() {
 // the sample is due. Without other firms' samples, only a slow block is evidence against a member.
 // A liar can add `max_commit_wait` to each order, so pauses raise that only up to a limit.
 bool DelayMonitor::is_firm_delay(const Scores& scores) const {
-  const Duration max_commit_wait =
-      std::min(context_.delay_threshold, context_.settings.get_max_floor());
+  const Duration max_commit_wait = std::min(
+      context_.delay_threshold,
+      std::max(context_.settings.get_max_floor(), kRoundTripsPerCommit * context_.round_trip));
   return !scores.is_signed && commit_wait_ < max_commit_wait && firm_samples_.has_single_firm();
 }
 
