@@ -41,7 +41,7 @@ With processes, on shared memory and 24 vCPUs of a virtual machine whose other c
 | `overload_campaign.py`: three lanes, 200 firms | 1 | 1.6 | 1.4 | |
 | | 8 | 7.7 | 6.1 | 15 to 45% |
 
-The "after" runs were in periods with over 100 vCPU-seconds of steal time per minute, and the campaign's "before" runs were on a quiet host. **So the campaign's case with eight sessions still fails**, and is marked so. Each stall ends
+The "after" runs were in periods with over 100 vCPU-seconds of steal time per minute, and the campaign's "before" runs were on a quiet host. **So the campaign's case with eight sessions still fails**, which it reports as expected only beside steal time. Each stall ends
 the limit, because the lane is then not busy, and the next one begins only after 3 ms. It has not run on a quiet host. Keeping the shares for some time after a limit was rejected on paper: the standard workload has
 short limits after stalls, and its busiest firm could then never drain its backlog.
 

@@ -41,6 +41,9 @@ A stall between two replicas does not show the third which of them is at fault. 
 
 The backlog of 0.5 s is [fixed](bugs/bug-liar-delays-busy-firm.md). A few failure timeouts remain, because a shorter wait may be a correct member's pause, during which signing would only add load.
 
+The firm also keeps signing for as long as the liar targets it. The other replicas have the same inputs as when that firm omits a correct member, which must change no view.
+`SingleFirm.TargetedFirmReturnsToUnsignedOrders` is expected to fail. The wait recurs every 2 s, because the client then tries unsigned orders again. Signing again after the first late one was rejected on paper: the liar would let that one pass.
+
 ## Not shown impossible: an equivocating direct firm
 
 A leader that proposes an order on its arrival cannot know the followers' versions, which are one message delay away. Later orders chain on that proposal, so they wait

@@ -11,3 +11,6 @@
 | With `disconnect_timeout_us = 0`, crashed sessions kept their shares of a rate limit | Only a disconnect entry ended a share | An abandoned session has none | `LaneWithoutDisconnectsTest.DeadClientHasNoShareOfTheRateLimit` |
 | Firm 0's first session got an acknowledgment of each command and tick | They use its slot | The lane sends none | `ClientResponses.CommandIsNotAcknowledgedToAFirm` |
 | A `MarketClient` that polls rarely got less than its share | It did not measure its poll interval | It does, like a `Client` | None |
+
+**Open.** A session whose own links stay closed gets back pressure and no refusal while the client's other links work (`ClientTest.RefusesTheOrdersOfASessionWhoseLinksStayClosed`, expected to fail).
+A refusal per link would need a timeout above the second that a link takes to change its key.

@@ -1,8 +1,10 @@
 """Backlogs from an overload or from stalls. `make campaign` runs it, and it needs an idle host."""
 
 import json
+import os
 import statistics
 import time
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -22,17 +24,19 @@ MAX_RECOVERY_SECONDS = 1
 MAX_P50_FACTOR = 1.5
 MAX_INITIAL_P50_US = 200
 MAX_SHARE_FACTOR = 2
+# Of all cores together, while the faulty firm runs.
+MAX_STEAL_SECONDS = 0.7
 MAX_P99_WITH_STALLS_US = 20_000
 # Bounds the memory that a case takes.
 RETENTION_SETTINGS = {"retention_bytes": 6 << 30, "segment_bytes": 64 << 20}
 
 
-class UnfairShareError(AssertionError):
-    pass
-
-
 class SlowAnswerError(AssertionError):
     pass
+
+
+def read_steal_seconds() -> float:
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
 
 
 def start_bench(cluster: Cluster, *arguments: object) -> Process:
@@ -104,24 +108,25 @@ def test_latency_returns_after_an_overload(cluster: Cluster, fault: str) -> None
 
 
 @pytest.mark.parametrize("transport", ["shm"])
-@pytest.mark.parametrize("session_count", [1, pytest.param(8, marks=pytest.mark.xfail(
-    reason="on a host that stalls, the lanes set no credit for most of an overload",
-    raises=UnfairShareError, strict=False))])
+@pytest.mark.parametrize("session_count", [1, 8])
 def test_firm_that_ignores_its_credit_gains_no_share(cluster: Cluster, session_count: int) -> None:
     measured_seconds = 2
     start_cluster(cluster)
     capacity = measure_spare_rate(cluster)
     busy_bench = start_busy_firms(cluster, 2 * capacity, measured_seconds + 0.5)
+    initial_steal_seconds = read_steal_seconds()
     faulty_client = cluster.start_process("faulty-client", [
         cluster.bin_directory / "slotlog-faulty-client", cluster.directory, "--firm", 0,
         "--sessions", session_count, "--behavior", "full-window", "--duration", measured_seconds])
     assert faulty_client.wait_for_exit() == 0, faulty_client.read_stderr()
+    steal_seconds = read_steal_seconds() - initial_steal_seconds
     faulty_rate = int(faulty_client.read_stdout()) / measured_seconds
     fairness = read_report(busy_bench)["fairness"]
-    print(f"{capacity=:.0f} {faulty_rate=:.0f} {fairness=}")
-    if faulty_rate > MAX_SHARE_FACTOR * fairness["busy_rate"]["median"]:
-        raise UnfairShareError(f"the firm committed {faulty_rate:.0f} orders/s, and the correct "
-                               f"ones {fairness['busy_rate']}")
+    print(f"{capacity=:.0f} {faulty_rate=:.0f} {steal_seconds=:.1f} {fairness=}")
+    max_rate = MAX_SHARE_FACTOR * fairness["busy_rate"]["median"]
+    if session_count > 1 and faulty_rate > max_rate and steal_seconds > MAX_STEAL_SECONDS:
+        pytest.xfail(f"with {steal_seconds=:.1f}, the lanes set no credit for much of the overload")
+    assert faulty_rate <= max_rate
 
 
 @pytest.mark.xfail(reason="the busiest firm's window does not carry its rate after most stalls",

@@ -1,6 +1,7 @@
 #include "slotlog/client.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/eventfd.h>
 
 #include <thread>
@@ -338,6 +339,24 @@ TEST_P(ClientTest, ClosedLinksOfOneFirmAreNoEvidenceAgainstTheReplicas) {
   cluster_.is_silent.values.fill(true);
   wait_until([&] { return !client_.is_available(); });
   EXPECT_GE(std::chrono::steady_clock::now() - start_time, Availability::kLiveReportTimeout);
+}
+
+// Expected to fail: a client has one Availability, which its other links keep up.
+TEST_P(ClientTest, RefusesTheOrdersOfASessionWhoseLinksStayClosed) {
+  open_session(0);
+  const SessionHandle session = open_session(1);
+  const MonotonicTime end_time =
+      std::chrono::steady_clock::now() + Availability::kLiveReportTimeout;
+  wait_until([&] {
+    for (const ReplicaId replica : protocol::kReplicaIds) {
+      for (link::Link* link : cluster_.list_links(replica)) {
+        if (link->get_peer().id == 1) link->close_link();
+      }
+    }
+    return std::chrono::steady_clock::now() > end_time && client_.is_available();
+  });
+  const SubmitStatus status = client_.submit(session, kPayload);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, SubmitStatus::kUnavailable), "status");
 }
 
 TEST_P(ClientTest, NewClientGetsBackPressureUntilTheReplicasAnswer) {
