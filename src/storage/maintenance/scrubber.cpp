@@ -26,6 +26,8 @@ void Scrubber::scrub_if_due(MonotonicTime now) {
     segment_ = is_pass_finished ? SegmentId{} : *next;
     if (is_pass_finished) {
       pass_end_.reset();
+      // Trimming does not free the space of an open file.
+      scanner_.get_reader().close_segment();
       due_time_ = now + kPassInterval;
       return;
     }
