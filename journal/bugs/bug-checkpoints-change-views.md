@@ -8,5 +8,7 @@
   So a table of any size holds up the segments only for its checksum, at about 0.1 ms per MB.
 - **On shared cores** (reproduction `checkpoint_view_changes`), the three checkpointers also took three of four cores at the same moment, each until the scheduler's next tick.
   A checkpointer now yields every 0.1 ms.
+- **A second stall** showed in a scheduler trace while 10,000 sessions opened, and during a catch-up. The heap grew by 128 KiB at a time, and each `brk` waited 2 to 6 ms for other threads' page faults
+  while it held the arena's lock. The heap now grows by 64 MiB (`HeapDeathTest.SessionBuffersRarelyGrowTheHeap`).
 - **Cost:** A replica keeps the memory of its largest moment. On a saturated core, a checkpoint can take nine times as long.
 - **Tests:** `HeapDeathTest.LargeBlockGetsNoMappingOfItsOwn`, `LargeTableTest.*`, `CheckpointerTest.CheckpointHandsControlBackAfterEachSlot`, and `test_checkpoints_of_10000_sessions_change_no_view` in `rejoin_campaign.py`.

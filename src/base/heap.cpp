@@ -10,6 +10,7 @@ namespace slotlog {
 namespace {
 
 constexpr std::size_t kBlockSize = 16 << 20;
+constexpr int kGrowthSize = 64 << 20;
 
 }  // namespace
 
@@ -19,6 +20,8 @@ void reserve_heap(std::size_t size) {
   // allocates.
   ::mallopt(M_MMAP_MAX, 0);
   ::mallopt(M_TRIM_THRESHOLD, -1);
+  // Growing the heap waits for other threads' page faults while it holds the only arena's lock.
+  ::mallopt(M_TOP_PAD, kGrowthSize);
   // Each block is advised and zeroed here, and joins the free heap on return.
   std::vector<std::vector<std::byte, HugePageAllocator<std::byte>>> blocks(size / kBlockSize);
   for (auto& block : blocks) block.resize(kBlockSize);
