@@ -1,5 +1,6 @@
 #include "consensus/checkpoint/checkpoint_transfer.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -269,6 +270,17 @@ TEST_F(CheckpointTransferTest, OneOfferIsIgnoredWhileTheOtherPeerServesTheLog) {
   get_node(kFaulty).trim_log(5000);
   run_ticks(100, 10);
   EXPECT_EQ(get_installed_batch_number(), 0U);
+}
+
+// Known issue: the log may be waiting for this replica. A shorter timeout would let a liar replace
+// its log during a correct peer's restart.
+TEST_F(CheckpointTransferTest, OneOfferIsInstalledAtOnceWhileTheOtherPeerIsDown) {
+  get_node(kCorrect).trim_log(5000);
+  run_ticks(kSettings.timeout_tick_count / 2);
+  const std::uint64_t installed_number = get_installed_batch_number();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(installed_number, 5000U), "installed_number");
+  run_ticks(kSettings.timeout_tick_count);
+  EXPECT_EQ(get_installed_batch_number(), 5000U);
 }
 
 TEST_F(CheckpointTransferTest, OneOfferIsIgnoredWhileTheOtherPeerIsNotAsked) {

@@ -1,0 +1,72 @@
+# What limits a replica's return
+
+This continues [rejoining under load](rejoining-under-load.md). The target is a full view within 10 s of the return, with no refusal, no wait of 1 s and no later view change.
+
+*Idle* runs had 32 idle cores and link-time optimization. *Shared* runs had 24 cores of a virtual machine whose other cores compiled, and whose host stole cycles. All logs were on tmpfs.
+Above about 20 vCPU-seconds of steal per minute, a run shows causes, but says nothing about a target.
+
+## The runs
+
+All have 10,000 sessions and 1.5M orders/s unless they say otherwise. The idle runs precede the [fix of repeated installations](bugs/bug-returning-replica-installs-repeatedly.md).
+
+| Case | Machine | Steal, vCPU-s | Result |
+|---|---|---|---|
+| A wipe, and a second fault 15 s later; shared memory | Idle | | Back in 3.4, 3.4 and 4.9 s, with no refusal. **14, 15 and 0 later views** |
+| | Shared | 331 | **Refusals.** It installed two tables, and was still recovering |
+| The same on the network | Idle | | Back in 9.5, 9.3 and 6.7 s, with no refusal. **0, 9 and 0 later views** |
+| | Shared | 160 | **Refusals** |
+| A pause of 10 s at 3M/s | Idle | | Back in 8.1, 7.2 and 7.7 s |
+| A pause of 10 s; network, 600 firms with a `Client` each | Idle | | **Not back in 10 s** in three runs, with a p99 of 4.3 to 5.7 s |
+| | Shared | 50 | Back in 3.4 s, but **an order waited 16.8 s** |
+| No fault, 30 s | Idle | | **0, 2 and 0 views**, and a p99 of 117 us |
+| A wipe on shared memory, after the fix | Shared | 32; 9 (on 31 cores) | One installation. Back in about 8 s both times, with no later view |
+| The same at 1M/s | Shared | 218 | One installation. Back in about 14 s |
+| The same at 1.5M/s on a log of 15 s; of 3 s | Shared | 173 in both together | **Not back in 10 s**, and only 1.15M/s committed; back in time, with no later view |
+| 600 sessions, a wipe: network at 1M/s; shared memory | Shared | 18 in both together | Back within about 3 s, with no later view during a backfill at 0.55 and 1 GB/s |
+
+## The fetch at 3M orders/s
+
+With no load, a replica fetches 7.2M orders/s. Under the load on 24 shared cores it fetched 2.5 to 4.5M/s. No thread of the catch-up was saturated:
+the ordering thread stored for a quarter of the time, and the `log-service` threads were busy for as long. But only 1.5 of the 24 cores were idle.
+The ordering thread was off its core for 10 to 40% of the time, waited for a lane for 30%, and for a response for 35%.
+
+So deeper queues should hide the waits for a core. Each run below switched between the variants every 0.4 s, so that they met the same host.
+
+| Variant | M orders/s, in runs with 36, 35 and 161 s of steal | Verdict |
+|---|---|---|
+| None | 2.6; 2.9; 2.1 | |
+| A lane's backlog may reach 2 MiB or more | 2.7; 3.1; 1.8 | The wait moves to the responses |
+| Every request asks for 2 MiB | 2.8 | Within the noise |
+| Four requests in flight | 2.2 in the second run | They overrun the link's ring of 8 MiB, and time out 15 times a second |
+| The same with a ring of 16 MiB | 1.5 in the third run | The wait moves to the lanes |
+| That and the backlog | 2.4 in the third run | The only variant that kept the ordering thread busy while it had a core: 6.1M/s of that time, against 4.3M/s |
+
+None was kept. The idle machine meets the target without them, the gain is unproved, and a larger ring takes longer to pre-fault at each reconnection.
+
+## A `Client` per firm on the network
+
+This load saturates the lanes [without any fault](separate-clients.md). In the shared run the cluster committed 1.2M/s before the pause, with 10% of the machine idle.
+The median wait was 2 to 8 ms during most of the pause, and 0.2 to 1.5 s during the catch-up, whose threads run on the same host. The busiest firm sends 215,000 orders/s through a window of 256,
+so its backlog grows whenever a round trip exceeds 1.2 ms. Its median wait was 10 s, and the generator's lag was 40 us. The case has not run on separate hosts.
+
+## Views after a return, and without a fault
+
+On the idle machine, three of six returns were followed by exclusions, for "most firms' orders wait for it". The suspect was not recorded. No shared run showed this, probably because stolen cycles raise the failure timeout.
+
+| Guess | Measurement |
+|---|---|
+| It is admitted before its sessions are attached | Not seen. The attachments ended 1 s or more before the admission, but the catch-up is faster on an idle machine |
+| Its lanes fault in new pages | No: they had no page fault after an installation |
+| The backfill's eight hashing threads preempt a lane | Possible. In 3 s of a backfill, three of the four preemptions above 1 ms were theirs, of 2.3 ms on average |
+| A lane waits for the heap's only lock | Possible. With 218 s of steal, a member's threads waited over 1.5 ms for it three to five times a second. The checkpointer takes it twice per slot |
+
+The heap's [growth under that lock](bugs/bug-checkpoints-change-views.md) is now rare. Encoding a table without an allocation per slot was not tried.
+
+## Left as they are
+
+| Case | Reason |
+|---|---|
+| A backfill makes no progress for up to 15 s after a start | It [waits for the catch-up](vote-first.md). It then shares a thread with the checkpointer, whose lag made one segment take 2 to 3 s instead of 0.25 s. A report of an 18 s stall fits that sum |
+| With one peer down, an installation waits 3 s | A shorter timeout would let a liar replace the log during a correct peer's restart. `OneOfferIsInstalledAtOnceWhileTheOtherPeerIsDown` is the expected failure |
+| Each command copies the registry of 10,000 firms on the ordering thread | The keys must change before any lane applies the command. Two registries that take turns would avoid the copy, and were not built |
+| 50,000 full slots at the full rate | Not run |
