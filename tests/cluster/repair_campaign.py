@@ -11,8 +11,7 @@ from harness.hosts import wait_for_promotion
 from harness.waiting import wait_until
 
 MAX_REPAIR_SECONDS = 60
-# The documented 2 s, and the time in which `status` asks the spares.
-MAX_STATUS_SECONDS = 2.5
+MAX_STATUS_SECONDS = 2
 
 
 @pytest.mark.parametrize("transport", ["network"])

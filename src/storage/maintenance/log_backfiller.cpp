@@ -212,20 +212,20 @@ bool LogBackfiller::is_range_short() const {
 
 // Until the start is written, a restart ignores the new file.
 void LogBackfiller::add_segment() {
-  const auto [begin, end] = download_->get_range();
+  const RepairRange range = download_->get_range();
   // This replica may have archived another segment under the same name.
   clear_original_log(options_->data_directory);
-  trimmer_->invalidate_segments(make_segment_id(begin));
-  download_->get_rewrite().replace_segments();
-  // The catalog does not list the files that an installation left before the start.
-  for (const SegmentId id : list_segments(options_->data_directory)) {
-    if (make_segment_id(begin) < id && id < make_segment_id(end)) {
-      remove_file_durably(catalog_->get_path(id));
-    }
-  }
-  set_range_end(begin);
+  const auto write_segment = [&](std::span<const SegmentId> covered_ids) {
+    download_->get_rewrite().replace_segments();
+    // The catalog does not list the files that an installation left before the start.
+    for (const SegmentId id : covered_ids) remove_file_durably(catalog_->get_path(id));
+    set_range_end(range.begin);
+  };
+  trimmer_->replace_segments(make_segment_id(range.begin), make_segment_id(range.end), now_,
+                             write_segment);
   options_->report_event(fmt::format("fetched the older indexes {} to {}",
-                                     get_value(begin.next_index), get_value(get_last_index(end))));
+                                     get_value(range.begin.next_index),
+                                     get_value(get_last_index(range.end))));
 }
 
 void LogBackfiller::set_range_end(const LogTip& end) {

@@ -93,6 +93,12 @@ void LogTrimmer::invalidate_segments(SegmentId first_id) {
   archiver_.invalidate_segments(first_id);
 }
 
+void LogTrimmer::replace_segments(SegmentId begin, SegmentId end, MonotonicTime now,
+                                  const RetentionPolicy::WriteSegment& write_segment) {
+  archiver_.invalidate_segments(begin);
+  policy_.replace_segments(begin, end, now, write_segment);
+}
+
 bool LogTrimmer::needs_older_segments(MonotonicTime now) {
   const protocol::LogIndex index = get_last_index(catalog_->get_log_start());
   if (index == protocol::LogIndex{}) return false;

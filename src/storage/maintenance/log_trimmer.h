@@ -49,8 +49,11 @@ class LogTrimmer {
   void set_close_index(protocol::LogIndex index) { record_.add_close_index(index); }
   void set_build_index(protocol::LogIndex index) { record_.set_build_index(index); }
   [[nodiscard]] protocol::LogIndex get_day_end_index() const { return record_.get_day_end_index(); }
-  // Segment files from `first_id` on were replaced, or added before the log's start.
+  // Segment files from `first_id` on were replaced.
   void invalidate_segments(SegmentId first_id);
+  // See RetentionPolicy::replace_segments().
+  void replace_segments(SegmentId begin, SegmentId end, MonotonicTime now,
+                        const RetentionPolicy::WriteSegment& write_segment);
   // Whether the entry before the log's start is within the retention limits, may be needed by the
   // engine, or may be missing from this replica's archive. Blocks on the disk.
   bool needs_older_segments(MonotonicTime now);

@@ -48,6 +48,28 @@ void RetentionPolicy::list_all_segments() {
   open_segment_ = id;
 }
 
+void RetentionPolicy::replace_segments(SegmentId begin, SegmentId end, MonotonicTime now,
+                                       const WriteSegment& write_segment) {
+  update_segments(now);
+  const auto first = std::ranges::lower_bound(segments_, begin, {}, &ClosedSegment::id);
+  const auto last = std::ranges::lower_bound(segments_, end, {}, &ClosedSegment::id);
+  std::vector<SegmentId> covered_ids;
+  std::uint64_t replaced_bytes = 0;
+  for (auto segment = first; segment != last; ++segment) {
+    if (segment->id != begin) covered_ids.push_back(segment->id);
+    replaced_bytes += segment->size;
+  }
+  // After an exception, the next update lists all segments.
+  const std::optional<SegmentId> open_segment = std::exchange(open_segment_, std::nullopt);
+  write_segment(covered_ids);
+  const SegmentId log_start = catalog_->get_first_segment();
+  const ClosedSegment added = read_segment(begin, begin < log_start ? log_start : end);
+  const auto position = segments_.insert(segments_.erase(first, last), added);
+  for (auto earlier = segments_.begin(); earlier != position; ++earlier) earlier->next = log_start;
+  byte_count_ = byte_count_ - replaced_bytes + added.size;
+  open_segment_ = open_segment;
+}
+
 ClosedSegment RetentionPolicy::read_segment(SegmentId id, SegmentId next) {
   const std::filesystem::path path = catalog_->get_path(id);
   std::error_code error;

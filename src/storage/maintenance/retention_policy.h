@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "storage/format/options.h"
 #include "storage/maintenance/segment_ages.h"
@@ -21,6 +22,8 @@ struct ClosedSegment {
 // Lists the closed segments and decides which of them have expired.
 class RetentionPolicy {
  public:
+  using WriteSegment = std::function<void(std::span<const SegmentId> covered_ids)>;
+
   // The references must outlive this object.
   RetentionPolicy(const Options& options, SegmentCatalog& catalog);
 
@@ -29,6 +32,11 @@ class RetentionPolicy {
   void update_segments(MonotonicTime now);
   // Makes the next update list all segments again, because files were replaced or added.
   void invalidate_segments() { open_segment_.reset(); }
+  // Calls `write_segment`, which stores one segment from `begin` up to `end`, before the log's
+  // start. It gets the listed files that start inside that range to delete, and may make `begin`
+  // the start. The cost does not grow with the log, as that of invalidate_segments() does.
+  void replace_segments(SegmentId begin, SegmentId end, MonotonicTime now,
+                        const WriteSegment& write_segment);
   // Oldest first, including those that an installation left before the log's start.
   [[nodiscard]] const std::deque<ClosedSegment>& get_segments() const { return segments_; }
   [[nodiscard]] std::uint64_t get_byte_count() const { return byte_count_; }

@@ -1,4 +1,5 @@
 #include <gtest/gtest-spi.h>
+#include <sys/inotify.h>
 
 #include <deque>
 #include <thread>
@@ -408,6 +409,33 @@ TEST_F(Backfill, RestartAfterAnExpiryOnAFullDiskFetchesTheGap) {
   for (const auto& path : temporary_paths) std::filesystem::remove_all(path);
   filter_response = [](std::size_t, std::uint64_t, ByteVector&) { return true; };
   expect_whole_archive();
+}
+
+TEST_F(Backfill, DoesNotListTheDirectoryForEachSegment) {
+  get_storage().poll_maintenance(now);
+  const FileDescriptor events(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  const std::filesystem::path directory = get_segment_directory(replicas[0].options.data_directory);
+  ASSERT_GE(inotify_add_watch(events.get(), directory.c_str(), IN_ACCESS), 0);
+  run_backfill();
+  // An event without a name is a read of the directory itself.
+  std::size_t listing_count = 0;
+  ByteVector buffer(kMebibyte);
+  const ssize_t size = read(events.get(), buffer.data(), buffer.size());
+  for (ssize_t offset = 0; offset < size;) {
+    std::uint32_t name_size = 0;
+    std::memcpy(&name_size, buffer.data() + offset + offsetof(inotify_event, len),
+                sizeof(name_size));
+    listing_count += name_size == 0 ? 1 : 0;
+    offset += static_cast<ssize_t>(sizeof(inotify_event) + name_size);
+  }
+  EXPECT_EQ(listing_count, 0U);
+  std::uint64_t closed_bytes = 0;
+  const std::vector<std::filesystem::path> paths = replicas[0].list_segment_paths();
+  for (std::size_t index = 0; index + 1 < paths.size(); ++index)
+    closed_bytes += file_size(paths[index]);
+  get_storage().poll_maintenance(now += std::chrono::seconds(1));
+  EXPECT_EQ(get_storage().get_status().retention.segment_bytes, closed_bytes);
+  expect_whole_log();
 }
 
 // Expected to fail: the replica cannot tell this from a slow peer 1 beside a false denial.
