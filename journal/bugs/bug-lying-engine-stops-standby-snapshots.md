@@ -18,4 +18,4 @@ Reading then showed five more ways to hold a standby or a wiped engine:
 after 10 s. Failing it below a minimum rate was rejected, because that source may be correct and have the only copy. So a wiped engine still waits, as `lagging`, for output that only
 a trickling liar offers. The cost: a standby's `snapshot_index` can rise while output that only one engine has is still being copied.
 
-**Tests.** `SlowSourceTest.*`, `WipedEngineTest.*`, `Fetcher.AsksASourceThatBecomesReachable`, `Fetcher.DownloadsWithASingleSourceLeaveRoomForOthers`.
+**Tests.** `SlowSourceTest.*`, `WipedEngineTest.*`, `Fetcher.AsksASourceThatBecomesReachable`, `Fetcher.DownloadsWithASingleSourceLeaveRoomForOthers`. The reproduction then passed 12 runs of 12.

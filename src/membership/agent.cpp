@@ -40,7 +40,7 @@ Duration compute_tick_delay(const config::ClusterConfig& config) {
 }  // namespace
 
 Agent::Agent(std::shared_ptr<config::LiveConfig> config, const crypto::SecretKey& key,
-             std::function<void()> on_retired)
+             std::function<void()> on_retired, Duration start_delay)
     : live_config_(std::move(config)),
       key_(key.get_public_key()),
       settings_digest_(compute_settings_digest(live_config_->get_initial_config().settings)),
@@ -48,7 +48,8 @@ Agent::Agent(std::shared_ptr<config::LiveConfig> config, const crypto::SecretKey
       sources_(config::make_credentials(live_config_, config::make_host_identity(key_), key),
                poller_, settings_digest_) {
   follow_config(live_config_->get_config());
-  thread_ = link::start_background_thread("membership", [this] {
+  thread_ = link::start_background_thread("membership", [this, start_delay] {
+    if (!wait_for_start(start_delay)) return;
     polling_loop_.run_passes([this]() -> link::PassResult {
       try {
         return run_pass();
@@ -61,7 +62,20 @@ Agent::Agent(std::shared_ptr<config::LiveConfig> config, const crypto::SecretKey
   });
 }
 
+void Agent::set_phase(Phase phase) {
+  const std::lock_guard lock(mutex_);
+  phase_ = phase;
+  phase_change_.notify_one();
+}
+
+bool Agent::wait_for_start(Duration start_delay) {
+  std::unique_lock lock(mutex_);
+  phase_change_.wait_for(lock, start_delay, [this] { return phase_ != Phase::kDelayed; });
+  return phase_ != Phase::kStopping;
+}
+
 Agent::~Agent() {
+  set_phase(Phase::kStopping);
   polling_loop_.request_return();
   thread_.join();
 }

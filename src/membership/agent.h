@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <future>
 #include <mutex>
 #include <set>
@@ -21,10 +22,14 @@ class Agent {
  public:
   static constexpr Duration kQueryInterval = std::chrono::milliseconds(200);
 
-  // `on_retired` is called on the agent's thread once a change has retired `key`.
+  // `on_retired` is called on the agent's thread once a change has retired `key`. The agent
+  // contacts no node until end_start_delay() or for `start_delay`, so that a node whose starts fail
+  // in that time counts as silent.
   Agent(std::shared_ptr<config::LiveConfig> config, const crypto::SecretKey& key,
-        std::function<void()> on_retired = {});
+        std::function<void()> on_retired = {}, Duration start_delay = {});
   ~Agent();
+
+  void end_start_delay() { set_phase(Phase::kRunning); }
 
   // Whether a listener must give an accepted link to adopt_link(), and no other reader.
   [[nodiscard]] static bool is_own_link(const link::Link& link) {
@@ -44,11 +49,16 @@ class Agent {
   [[nodiscard]] bool is_retired() const { return is_retired_.load(); }
 
  private:
+  enum class Phase : std::uint8_t { kDelayed, kRunning, kStopping };
+
   struct ReceivedAnswer {
     protocol::MembershipAnswer answer;
     MonotonicTime query_time;
   };
 
+  void set_phase(Phase phase);
+  // Returns false if the agent is stopping.
+  bool wait_for_start(Duration start_delay);
   link::PassResult run_pass();
   void store_change(const protocol::CertifiedChange& certified);
   void follow_config(std::shared_ptr<const config::ClusterConfig> config);
@@ -86,6 +96,8 @@ class Agent {
   std::map<crypto::PublicKey, ReceivedAnswer> answers_;
   std::optional<protocol::CertifiedChange> added_change_;
   std::shared_ptr<const protocol::Registry> registry_;
+  Phase phase_ = Phase::kDelayed;
+  std::condition_variable phase_change_;
 
   std::thread thread_;
 };

@@ -40,6 +40,8 @@ constexpr std::size_t kMinReservedFirmCount = 1024;
 constexpr std::size_t kHeapBytesPerTableByte = 16;
 constexpr Duration kInstallationPollInterval = std::chrono::milliseconds(100);
 constexpr Duration kRestartRetryInterval = std::chrono::seconds(1);
+// A start that takes longer than this part of the spare timeout keeps the seat, even if it fails.
+constexpr int kStartDelayDivisor = 10;
 constexpr std::string_view kCapacityReason = "restarting with room for more firms";
 
 using protocol::Epoch;
@@ -360,6 +362,7 @@ bool run_instance(config::ClusterConfig& config, ReplicaId id, const ThreadPlan&
   };
   try {
     process.epoch ? retry_restart_step(create_replica) : create_replica();
+    process.agent->end_start_delay();
     process.has_installed = false;
     if (replica->run_until_stopped()) return true;
     process.has_installed = true;
@@ -385,7 +388,7 @@ void run_replica(const config::ClusterConfig& config, ReplicaId id, const Extens
   reserve_heap(estimate_heap_size(config, id));
   run_unless_fenced(config, id, [&] {
     process.agent.emplace(std::make_shared<config::LiveConfig>(current_config), key,
-                          &request_shutdown);
+                          &request_shutdown, config.settings.spare_timeout / kStartDelayDivisor);
     while (!run_instance(current_config, id, thread_plan, extensions, process)) {
       reserve_heap(estimate_heap_size(current_config, id));
     }

@@ -1,4 +1,4 @@
-"""The loss of a host with the default settings and the standard load. It needs an idle machine."""
+"""The loss of a host with the default timeouts. It needs an idle machine."""
 
 import time
 
@@ -7,7 +7,8 @@ import pytest
 from harness.cluster import NODES, REPLICA_IDS, Cluster
 from harness.engines import start_engines
 from harness.exchange import Exchange
-from harness.hosts import wait_for_promotion
+from harness.hosts import wait_for_promotion, wait_for_spare
+from harness.storage import make_fault_prefix
 from harness.waiting import wait_until
 
 MAX_REPAIR_SECONDS = 60
@@ -67,3 +68,42 @@ def test_wiped_engine_gets_a_snapshot_on_demand(cluster: Cluster) -> None:
     cluster.wait_until_healthy()
     exchange.wait_for_value("restored_index", report["applied_index"], 2)
     exchange.wait_for_equal_states(*REPLICA_IDS)
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+def test_replica_that_fails_at_each_start_loses_its_seat(cluster: Cluster) -> None:
+    """With the default spare_timeout_us, a start has a second in which to fail unnoticed."""
+    cluster.initialize("--spares", 1)
+    cluster.start_nodes(*NODES, "spare-0")
+    wait_for_spare(cluster, 0, reachable=True)
+    cluster.wait_until_healthy()
+    cluster.stop_nodes("replica-2")
+    block_path = cluster.log_directory / "block"
+    block_path.touch()
+    cluster.command_prefix = make_fault_prefix(cluster, f"SLOTLOG_BLOCK_FILE={block_path}",
+                                               "SLOTLOG_FAILED_WRITES=*/replica-2/data/*")
+
+    def has_lost_seat() -> bool:
+        assert cluster.start_command("replica", "--id", 2).wait_for_exit() != 0
+        time.sleep(0.5)
+        return bool(cluster.get_status()["spares"][0]["seats"])
+
+    wait_until(has_lost_seat, "the spare has the seat")
+
+
+@pytest.mark.parametrize("transport", ["shm"])
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="each start ends the replica's silence")
+def test_replica_that_crashes_after_each_start_loses_its_seat(cluster: Cluster) -> None:
+    cluster.initialize("--spares", 1)
+    cluster.start_nodes(*NODES, "spare-0")
+    wait_for_spare(cluster, 0, reachable=True)
+    cluster.wait_until_healthy()
+    # Beyond the default spare_timeout_us.
+    end_time = time.monotonic() + 15
+    while time.monotonic() < end_time:
+        cluster.kill_nodes("replica-2")
+        cluster.start_nodes("replica-2")
+        cluster.get_replica_status(2)
+    if not cluster.get_status()["spares"][0]["seats"]:
+        pytest.fail("no spare has taken the seat")
