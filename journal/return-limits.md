@@ -49,18 +49,31 @@ This load saturates the lanes [without any fault](separate-clients.md). In the s
 The median wait was 2 to 8 ms during most of the pause, and 0.2 to 1.5 s during the catch-up, whose threads run on the same host. The busiest firm sends 215,000 orders/s through a window of 256,
 so its backlog grows whenever a round trip exceeds 1.2 ms. Its median wait was 10 s, and the generator's lag was 40 us. The case has not run on separate hosts.
 
-## Views after a return, and without a fault
+## Views after a return
 
-On the idle machine, three of six returns were followed by exclusions, for "most firms' orders wait for it". The suspect was not recorded. No shared run showed this, probably because stolen cycles raise the failure timeout.
+On the idle machine, three of six returns were followed by exclusions. No shared run showed this, probably because stolen cycles raise the failure timeout.
+Eight more idle runs on shared memory traced them, and five showed them: the returned replica was excluded 7 to 11 times, each 6 to 30 ms after its admission, until its probation had grown to 1 s.
+Each time, 50 to 70% of the samples of lane 0 were late. Those orders were of quiet firms, and waited for that replica's echo, while blocks committed within 0.2 ms. Lane 0 also has the busiest firm.
 
 | Guess | Measurement |
 |---|---|
-| It is admitted before its sessions are attached | Not seen. The attachments ended 1 s or more before the admission, but the catch-up is faster on an idle machine |
-| Its lanes fault in new pages | No: they had no page fault after an installation |
-| The backfill's eight hashing threads preempt a lane | Possible. In 3 s of a backfill, three of the four preemptions above 1 ms were theirs, of 2.3 ms on average |
-| A lane waits for the heap's only lock | Possible. With 218 s of steal, a member's threads waited over 1.5 ms for it three to five times a second. The checkpointer takes it twice per slot |
+| The backfill's eight hashing threads preempt a lane | No. The exclusions precede the backfill, the lanes had no run delay, and two threads changed nothing: 3 of 4 runs against 2 of 4 |
+| Its lanes fault in new pages | No: they had no page fault |
+| **It is admitted before the sessions of lane 0 are attached** | The likely cause, but not shown in one run together with the exclusions |
 
-The heap's [growth under that lock](bugs/bug-checkpoints-change-views.md) is now rare. Encoding a table without an allocation per slot was not tried.
+A shared run (11 s of steal, on busy cores) counted the returned sessions every 0.1 s. A lane's count almost stopped several times, for about 0.2 s, and the replica held over 15 of 16 orders while 29% of lane 0's sessions were missing.
+A replica waits only 250 ms for further sessions, and a client waits as long for lost attachments. So a stall of the last lane would end that wait. The busiest link is the likeliest to overrun while its attachments are verified.
+
+**Not fixed.** A wait of 1 s would add 0.75 s to each return with 32 sessions or more, and a wipe on the network takes up to 9.5 s already. The better rule counts the open sessions that are still missing,
+because an exclusion weighs firms, and an admission weighs orders. `test_wiped_replica_stays_in_the_view` is the expected failure.
+
+One of the eight runs had no full view within 9 s: its restart after the installation took 3.5 s, which elsewhere was mostly the reservation of the heap.
+
+## Views without a fault
+
+With 218 s of steal, a member's lanes and ordering thread waited over 1.5 ms for the heap's only lock three to five times a second. The checkpointer takes it twice per slot.
+The heap's [growth under that lock](bugs/bug-checkpoints-change-views.md) is now rare, which also made an installation about 0.6 s earlier on the idle machine. Encoding a table without an allocation per slot was not tried.
+In one idle run, a replica that served a backfill was excluded three times, each with 40 to 130 page faults of those threads. Which of these causes the exclusions without a fault is unknown.
 
 ## Left as they are
 

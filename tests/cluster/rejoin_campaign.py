@@ -173,7 +173,7 @@ def check_view_change_count(count: int) -> None:
         raise ViewChangeError(f"expected no view change, got {count}")
 
 
-@pytest.mark.xfail(reason="on idle hosts, orders wait for a member in the seconds after the return",
+@pytest.mark.xfail(reason="on idle hosts it is admitted before it echoes the quiet firms' orders",
                    raises=ViewChangeError, strict=False)
 @pytest.mark.parametrize("transport", ["shm", "network"])
 def test_wiped_replica_stays_in_the_view(cluster: Cluster) -> None:
