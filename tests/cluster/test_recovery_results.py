@@ -174,6 +174,19 @@ def test_a_started_copy_writes_nothing_to_the_originals_archive(cluster: Cluster
     assert json.loads(cluster.read_output("close-day", "--day", 1))["archived"]
 
 
+def test_data_that_has_moved_behind_a_link_is_archived(cluster: Cluster, tmp_path: Path) -> None:
+    start_archiving_cluster(cluster, tmp_path / "archive")
+    cluster.stop_nodes(*reversed(NODES))
+    for node in REPLICAS:
+        directory = cluster.get_data_directory(node)
+        shutil.copytree(directory, tmp_path / node)
+        shutil.rmtree(directory)
+        directory.symlink_to(tmp_path / node)
+    cluster.start_nodes(*NODES)
+    cluster.commit_orders(5)
+    assert json.loads(cluster.read_output("close-day"))["archived"]
+
+
 @pytest.mark.xfail(reason="a copy at the original's host name and path equals a restored backup",
                    raises=pytest.fail.Exception, strict=True)
 def test_a_recovery_of_a_copy_at_the_originals_path_voids_nothing(cluster: Cluster,

@@ -66,12 +66,14 @@ void write_record(const Options& options, const WriterRecord& record) {
                          std::as_bytes(std::span(text)));
 }
 
-// A move to another file system gives the directory a new id, and leaves nothing at its old path.
+// A move to another file system gives the directory a new id. It leaves nothing at the old path, or
+// a link to the new one.
 bool has_moved(const WriterRecord& recorded, const WriterRecord& current) {
+  if (recorded.directory_id == current.directory_id) return true;
+  if (recorded.host != current.host) return false;
   std::error_code error;
-  return recorded.directory_id == current.directory_id ||
-         (recorded.host == current.host && !exists(get_manifest_path(recorded.path), error) &&
-          !error);
+  if (!exists(get_manifest_path(recorded.path), error)) return !error;
+  return std::filesystem::equivalent(recorded.path, current.path, error);
 }
 
 }  // namespace
