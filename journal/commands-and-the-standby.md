@@ -13,7 +13,9 @@
 A standby reports its durable index every 0.1 s once it has caught up, and says when it stops. A replica expects it for 15 minutes after any other report, which is the target for a failover.
 The command needs two replicas that have its index from a standby, or expect none. It was a wrong guess that such a wait lets a lost standby block revocations: the entry commits first, and only the exit status waits.
 
-A replica keeps the highest index of all standbys. With the lowest, it would have to recognize a restarted standby, and any subscriber could fail every such command. With the highest, a lying subscriber can remove the protection.
+A replica keeps the highest index of all standbys. With the lowest, any subscriber could fail every such command. With the highest, a lying subscriber can remove the protection.
+
+It expects each standby separately, by its link, and takes a new link of the same subscriber for the return of one that has none. A single timeout for all [had two faults](bugs/bug-standbys-share-one-timeout.md).
 
 Commands that grant something do not wait. If they are void, the holder is refused and asks again.
 

@@ -64,6 +64,25 @@ def test_stopped_standby_delays_no_command(cluster: Cluster, tmp_path: Path) -> 
     cluster.read_output("revoke-firm", "--firm", 3)
 
 
+def test_stop_of_one_standby_does_not_end_the_wait_for_another(cluster: Cluster,
+                                                               tmp_path: Path) -> None:
+    cluster.start()
+    standbys = [start_current_standby(cluster, tmp_path / name) for name in ("first", "second")]
+    standbys[0].pause()
+    assert standbys[1].terminate() == 0
+    assert cluster.run_command("revoke-firm", "--firm", 3, "--timeout", 2).returncode == 1
+    standbys[0].kill()
+
+
+def test_rotation_does_not_wait_for_the_standby_that_it_locks_out(cluster: Cluster,
+                                                                  tmp_path: Path) -> None:
+    cluster.start()
+    standby = start_current_standby(cluster, tmp_path / "copy")
+    cluster.read_output("rotate-key", "subscriber-0")
+    cluster.read_output("halt")
+    standby.kill()
+
+
 @pytest.mark.xfail(reason="the replicas cannot know whether a stopped standby will be promoted",
                    raises=pytest.fail.Exception, strict=True)
 def test_confirmed_revocation_survives_an_unplanned_failover(cluster: Cluster,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <vector>
 
 #include "base/time.h"
 #include "protocol/service_messages.h"
@@ -14,22 +15,26 @@ class StandbyProgress {
  public:
   static constexpr std::chrono::minutes kSilenceTimeout{15};
 
-  void add_report(const protocol::StandbyReport& report, MonotonicTime now) {
-    const std::scoped_lock lock(mutex_);
-    index_ = std::max(index_, report.durable_index);
-    expiry_time_ = report.is_stopping ? now : now + kSilenceTimeout;
-  }
+  // `link` identifies an open link. A new one continues a standby of `subscriber_id` that has none.
+  void add_report(const void* link, std::uint32_t subscriber_id,
+                  const protocol::StandbyReport& report, MonotonicTime now);
+  // With `is_key_void`, its standby can copy nothing more, and is no longer expected.
+  void remove_link(const void* link, bool is_key_void);
 
   // See protocol::RegistryAnswer::standby_index.
-  [[nodiscard]] protocol::LogIndex get_index(MonotonicTime now) const {
-    const std::scoped_lock lock(mutex_);
-    return now < expiry_time_ ? index_ : protocol::LogIndex{UINT64_MAX};
-  }
+  [[nodiscard]] protocol::LogIndex get_index(MonotonicTime now) const;
 
  private:
+  struct Standby {
+    // Null once it has closed.
+    const void* link = nullptr;
+    std::uint32_t subscriber_id = 0;
+    MonotonicTime expiry_time;
+  };
+
   mutable std::mutex mutex_;
   protocol::LogIndex index_{};
-  MonotonicTime expiry_time_{};
+  std::vector<Standby> standbys_;
 };
 
 }  // namespace slotlog::replica

@@ -22,6 +22,7 @@ std::size_t DeliveryStage::update_subscribers() {
       std::erase_if(subscribers_, [this](const SubscriberStream& subscriber) {
         if (!subscriber.is_closed()) return false;
         engine_->handle_closed_link(subscriber.get_peer());
+        subscriber.release_standby();
         return true;
       });
   while (LinkLease link = channel_->subscriber_links.take_lease()) {

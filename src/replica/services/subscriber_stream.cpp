@@ -96,6 +96,10 @@ void SubscriberStream::handle_request(const ProgressQuery& query) {
   link_->flush();
 }
 
+void SubscriberStream::release_standby() const {
+  standby_->remove_link(&*link_, is_link_void(*registry_->get_registry(), *link_));
+}
+
 bool SubscriberStream::close_void_link() {
   if (checked_registry_ && !registry_->has_replaced(*checked_registry_)) return false;
   checked_registry_ = registry_->get_registry();

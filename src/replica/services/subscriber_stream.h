@@ -39,6 +39,8 @@ class SubscriberStream {
   // An engine that fails sends its last report just before it closes the link.
   [[nodiscard]] bool is_closed() const { return link_->is_closed() && is_read_after_close_; }
   [[nodiscard]] const link::PeerIdentity& get_peer() const { return link_->get_peer(); }
+  // Call it once is_closed().
+  void release_standby() const;
 
  private:
   struct Cursor {
@@ -65,7 +67,7 @@ class SubscriberStream {
     writer_->demand_syncs_until(MonotonicTime::clock::now() + protocol::SyncDemand::kDuration);
   }
   void handle_request(const protocol::StandbyReport& report) {
-    standby_->add_report(report, MonotonicTime::clock::now());
+    standby_->add_report(&*link_, get_peer().id, report, MonotonicTime::clock::now());
   }
   void handle_request(const protocol::TimerDue& request) {
     engine_->handle_request(get_peer(), request);
