@@ -71,13 +71,17 @@ MonotonicTime MembershipFollower::request_check(const std::shared_ptr<LiveConfig
                  ? now >= cluster.check_time + kRepeatInterval
                  : now >= cluster.first_failure_time + kFirstCheckDelay;
   }
-  const auto refusal = cluster.refusal_times.find(key.get_public_key());
-  is_due &= refusal == cluster.refusal_times.end() || now >= refusal->second + kPeriodicInterval;
+  MonotonicTime start_time = cluster.check_start_time;
+  if (const auto refused = cluster.refused_checks.find(key.get_public_key());
+      refused != cluster.refused_checks.end()) {
+    is_due &= now >= refused->second.end_time + (has_failed ? kRepeatInterval : kPeriodicInterval);
+    start_time = std::max(start_time, refused->second.start_time);
+  }
   if (is_due && !cluster.request && try_start_thread()) {
     cluster.request.emplace(Request{config, identity, key});
     has_request_.notify_one();
   }
-  return cluster.check_start_time;
+  return start_time;
 }
 
 bool MembershipFollower::try_start_thread() try {
@@ -121,7 +125,8 @@ void MembershipFollower::run_thread() {
     lock.lock();
     cluster.request.reset();
     if (is_refused) {
-      cluster.refusal_times[request.key.get_public_key()] = MonotonicTime::clock::now();
+      cluster.refused_checks[request.key.get_public_key()] = {start_time,
+                                                              MonotonicTime::clock::now()};
       continue;
     }
     cluster.check_time = MonotonicTime::clock::now();

@@ -34,6 +34,11 @@ class MembershipFollower {
     crypto::SecretKey key;
   };
 
+  struct RefusedCheck {
+    MonotonicTime start_time;
+    MonotonicTime end_time;
+  };
+
   struct ClusterState {
     // Set while a check waits for the thread, or runs.
     std::optional<Request> request;
@@ -43,9 +48,8 @@ class MembershipFollower {
     // Of the present series of failures.
     MonotonicTime first_failure_time = MonotonicTime::min();
     MonotonicTime last_failure_time = MonotonicTime::min();
-    // When the replicas refused each key. Such a check does not count, and leaves the next to
-    // others.
-    std::map<crypto::PublicKey, MonotonicTime> refusal_times;
+    // The latest one with each key that the replicas have refused. It counts only for that key.
+    std::map<crypto::PublicKey, RefusedCheck> refused_checks;
   };
 
   // Requires the lock. Returns false if the process is at its limit of threads.

@@ -58,3 +58,17 @@ def test_removal_waits_for_a_gateway_that_one_of_two_replicas_knows(cluster: Clu
     wait_until(has_named_gateway, "the command names the gateway")
     gateway.process.resume()
     cluster.read_output("gateway-user", "GONE", "--remove")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="the replicas keep the gateways' reports only in memory")
+def test_removal_waits_for_a_gateway_that_was_silent_during_restarts(cluster: Cluster) -> None:
+    pause_gateway_with_a_user(cluster)
+    for node in REPLICAS:
+        cluster.stop_nodes(node)
+        cluster.start_nodes(node)
+        cluster.wait_for_full_view()
+    result = cluster.run_command("gateway-user", "GONE", "--remove")
+    if result.returncode == 0:
+        pytest.fail("the command has not waited for the gateway")
+    assert "has not confirmed it" in result.stderr

@@ -47,7 +47,7 @@ TEST(MembershipFollowerTest, ChecksOnceAThreadCanStartAgain) {
   follower.stop_thread();
 }
 
-TEST(MembershipFollowerTest, CheckWithARefusedKeyDoesNotCount) {
+TEST(MembershipFollowerTest, CheckWithARefusedKeyCountsOnlyForThatKey) {
   const admin::TemporaryCluster cluster({.firm_count = 1});
   const auto config = std::make_shared<LiveConfig>(cluster.get_config());
   const link::PeerIdentity replica{link::Role::kReplica, 0};
@@ -58,18 +58,18 @@ TEST(MembershipFollowerTest, CheckWithARefusedKeyDoesNotCount) {
   const link::PeerIdentity firm{link::Role::kFirm, 0};
   const auto retired_key = crypto::SecretKey::generate_key();
   MembershipFollower follower;
-  MonotonicTime check_time = MonotonicTime::min();
-  const auto request_checks = [&](const crypto::SecretKey& key, Duration timeout) {
-    for (const auto deadline = MonotonicTime::clock::now() + timeout;
-         check_time == MonotonicTime::min() && MonotonicTime::clock::now() < deadline;
+  const auto wait_for_check = [&](const crypto::SecretKey& key) {
+    MonotonicTime start_time = MonotonicTime::min();
+    for (const auto deadline = MonotonicTime::clock::now() + 60s;
+         start_time == MonotonicTime::min() && MonotonicTime::clock::now() < deadline;
          std::this_thread::sleep_for(10ms)) {
-      check_time = follower.request_check(config, firm, key, true);
+      start_time = follower.request_check(config, firm, key, true);
     }
+    return start_time;
   };
-  request_checks(retired_key, 2s);
-  EXPECT_EQ(check_time, MonotonicTime::min());
-  request_checks(load_secret_key(cluster.get_config(), firm), 60s);
-  EXPECT_NE(check_time, MonotonicTime::min());
+  const MonotonicTime refused_time = wait_for_check(retired_key);
+  EXPECT_NE(refused_time, MonotonicTime::min());
+  EXPECT_GT(wait_for_check(load_secret_key(cluster.get_config(), firm)), refused_time);
   follower.stop_thread();
 }
 
