@@ -227,6 +227,7 @@ class Client {
 
  private:
   friend class MarketClient;
+  friend struct ClientInternals;
   class Implementation;
 
   explicit Client(std::unique_ptr<Implementation> implementation);

@@ -9,4 +9,10 @@ disconnected and its orders were canceled.
 
 **Fix.** A login [supersedes no session](bug-half-closed-login-is-rejected.md) if the FIN precedes the opening of its own.
 
-**Tests.** `test_abandoned_login_leaves_a_later_connection_open`.
+**A second trigger** (reproduction `abandoned_login_supersedes_after_pause`). The socket was checked once, before the session's
+queries. After a pause between the two, the session saw the later generation and opened the next before the worker reported the FIN.
+Each attempt to open now checks the socket after it has chosen its generation, so it can only lose against a login that follows the FIN.
+Aborting opening sessions after a detected pause would leave a race: the pause can end inside `Client::wait()`, and can be short.
+The cost is one `poll()` per attempt.
+
+**Tests.** `test_half_closed_login_does_not_supersede`, `test_login_that_is_abandoned_while_its_session_opens_supersedes_nothing`.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "client/client_implementation.h"
+#include "client/client_internals.h"
 #include "client/resumption.h"
 #include "client/session_identity.h"
 #include "config/config_file.h"
@@ -65,6 +66,12 @@ Client::~Client() = default;
 
 SessionHandle Client::open_session(const SessionOptions& options) {
   return implementation_->open_session(options);
+}
+
+void ClientInternals::set_open_condition(Client& client, SessionHandle session,
+                                         std::function<bool()> condition) {
+  client.implementation_->get_linked_session(session).get_session().set_open_condition(
+      std::move(condition));
 }
 
 void Client::close_session(SessionHandle session) { implementation_->close_session(session); }

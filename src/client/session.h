@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -150,6 +151,12 @@ class Session {
   void forbid_superseding(Duration slot_timeout = {}) {
     may_supersede_ = false;
     slot_timeout_ = slot_timeout;
+  }
+  // Each attempt to open calls `condition` once it has chosen its generation, and ends the session
+  // as kClosed if that returns false. A session that opens after that is therefore never
+  // superseded, wherever this process pauses. It is not called after request_close().
+  void set_open_condition(std::function<bool()> condition) {
+    open_condition_ = std::move(condition);
   }
   void request_close();
   // Call before request_close(). A resend timeout during a halt then supersedes the session.
@@ -315,6 +322,7 @@ class Session {
   bool is_abort_requested_ = false;
   bool may_supersede_ = true;
   Duration slot_timeout_{};
+  std::function<bool()> open_condition_;
   // The first and the latest time at which a replica reported the slot as in use.
   std::optional<MonotonicTime> first_use_report_time_;
   MonotonicTime last_use_report_time_{};

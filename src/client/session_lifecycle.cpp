@@ -230,6 +230,7 @@ bool Session::has_lost_attachment(ReplicaId replica, const protocol::SessionStat
 void Session::send_open(std::uint64_t generation) {
   // Another open has won. A further attempt would only supersede that session.
   if (is_close_requested_) return end_session(Phase::kClosed);
+  if (open_condition_ && !open_condition_()) return end_session(Phase::kClosed);
   if (!may_supersede_) return send_open_if_slot_is_free(generation);
   start_generation(generation);
 }

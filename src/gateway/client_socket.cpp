@@ -1,6 +1,7 @@
 #include "gateway/client_socket.h"
 
 #include <linux/sockios.h>
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -18,6 +19,11 @@ std::size_t get_queue_size(int socket, unsigned long request) {
 }
 
 }  // namespace
+
+bool has_peer_closed(int socket_descriptor) {
+  pollfd request{.fd = socket_descriptor, .events = POLLRDHUP};
+  return ::poll(&request, 1, 0) > 0;
+}
 
 ClientSocket::ClientSocket(FileDescriptor socket, const TlsServer* tls_server)
     : socket_(std::move(socket)) {

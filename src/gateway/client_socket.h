@@ -16,6 +16,10 @@ struct ReceiveBuffer {
   ByteVector plaintext;
 };
 
+// Whether the kernel has received the peer's FIN or reset. It reads no input, so any thread may
+// ask.
+[[nodiscard]] bool has_peer_closed(int socket_descriptor);
+
 // A non-blocking TCP socket in an edge-triggered epoll set, with or without TLS, and the output
 // that it has not taken yet.
 class ClientSocket {

@@ -19,7 +19,6 @@ constexpr Duration kPacketCost = std::chrono::milliseconds(10);
 constexpr Duration kPacketBurst = 1000 * kPacketCost;
 // The protocol asks for a packet at least once a second.
 constexpr Duration kHeartbeatInterval = std::chrono::seconds(1) - 2 * kTimerInterval;
-const Disconnection kClientClosed{Cause::kClientClosed, "the client closed the connection"};
 
 bool is_order(const Packet& packet) {
   return packet.type == PacketType::kUnsequencedData && !packet.payload.empty();
@@ -183,6 +182,7 @@ void Connection::start_login(WorkerQueues& queues, LatencyHistogram& latency) {
   if (is_closed()) return;
   state_ = State::kLoggingIn;
   login_.address = {id_, queues_};
+  login_.socket_descriptor = get_descriptor();
   queues_->to_orders.post_task(
       [login = login_](OrderStage& stage) mutable { stage.start_login(std::move(login)); });
 }

@@ -39,6 +39,7 @@ struct Disconnection {
   std::string text;
 };
 
+inline const Disconnection kClientClosed{Cause::kClientClosed, "the client closed the connection"};
 inline const Disconnection kReplacedLogin{Cause::kReplaced, "replaced by a new login"};
 inline const Disconnection kShutdown{Cause::kShutdown, "the gateway is shutting down"};
 

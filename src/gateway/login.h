@@ -9,6 +9,8 @@ namespace slotlog::gateway {
 // An authenticated login on its way through the stages.
 struct Login {
   ConnectionAddress address;
+  // Valid until the order stage has closed the connection or passed the login on.
+  int socket_descriptor = -1;
   // For the log: the user and its source address.
   std::string name;
   Account account;

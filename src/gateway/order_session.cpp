@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/client_internals.h"
+#include "gateway/client_socket.h"
 #include "gateway/output_stage.h"
 #include "gateway/worker.h"
 
@@ -60,6 +62,11 @@ bool OrderSession::run_step() {
 void OrderSession::confirm_login() try {
   session_ = context_->sessions.try_open_session(login_.account);
   state_ = session_ ? State::kOpeningSession : State::kAwaitingSlot;
+  if (!session_) return;
+  // The worker's report of a FIN can arrive after the open has superseded the user's next login.
+  ClientInternals::set_open_condition(
+      context_->client, *session_,
+      [descriptor = login_.socket_descriptor] { return !has_peer_closed(descriptor); });
 } catch (const std::runtime_error& error) {
   spdlog::error("{}: {}", login_.name, error.what());
   close_connection({Cause::kSessionUnavailable, "the gateway cannot open a session for the firm"});
@@ -68,6 +75,7 @@ void OrderSession::confirm_login() try {
 void OrderSession::check_session_open() {
   const SessionStatus status = context_->client.get_status(*session_);
   if (status == SessionStatus::kOpening) return;
+  if (status == SessionStatus::kClosed) return close_connection(kClientClosed);
   if (has_day_closed()) {
     login_.account.day_number = context_->client.get_trading_day(*session_);
     close_session();

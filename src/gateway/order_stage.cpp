@@ -60,7 +60,7 @@ OrderStage::OrderStage(const GatewayOptions& options, const SessionNames& sessio
 void OrderStage::run_pass() {
   context_.client.wait(waiting_entries_.empty() ? kTimerInterval : kRetryInterval);
   const MonotonicTime now = MonotonicTime::clock::now();
-  if (now - std::exchange(pass_time_, now) > kMaxPassInterval) context_.pause_end_time = now;
+  detect_pause(now);
   report_samples();
   context_.sessions.release_ended_sessions();
   step_waiting_sessions();
@@ -75,6 +75,10 @@ void OrderStage::run_pass() {
     worker.orders_to_output.flush_tasks();
   }
   if (is_shutting_down_ && context_.sessions.is_empty()) has_shut_down_ = true;
+}
+
+void OrderStage::detect_pause(MonotonicTime now) {
+  if (now - std::exchange(activity_time_, now) > kMaxPassInterval) context_.pause_end_time = now;
 }
 
 template <class Update>
@@ -153,6 +157,8 @@ void OrderStage::confirm_login(ConnectionId id) {
 }
 
 void OrderStage::submit_orders(ConnectionId id, ByteSpan packets) {
+  // The packets may have arrived during a pause that began within this pass.
+  detect_pause(MonotonicTime::clock::now());
   update_session(id, [packets](OrderSession& session) { session.submit_orders(packets); });
 }
 

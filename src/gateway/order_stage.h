@@ -43,6 +43,7 @@ class OrderStage {
     bool is_waiting = false;
   };
 
+  void detect_pause(MonotonicTime now);
   template <class Update>
   void update_session(ConnectionId id, const Update& update);
   void schedule_entry(Entry& entry);
@@ -76,7 +77,8 @@ class OrderStage {
   // Those that have submitted an order in the current pass.
   std::vector<Entry*> served_entries_;
   MonotonicTime timer_time_{};
-  MonotonicTime pass_time_ = MonotonicTime::clock::now();
+  // Of the latest detect_pause().
+  MonotonicTime activity_time_ = MonotonicTime::clock::now();
   // Of cluster.toml, when its generation was last checked.
   std::filesystem::file_time_type config_write_time_;
   bool is_shutting_down_ = false;
