@@ -3,6 +3,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
 
 #include <cstring>
 
@@ -33,6 +34,13 @@ ByteSpan get_host_bytes(const link::SocketAddress& address) {
              : bytes.subspan(offsetof(sockaddr_in6, sin6_addr), sizeof(in6_addr));
 }
 
+// 0 for an address without a scope.
+std::uint32_t get_scope_id(const link::SocketAddress& address) {
+  return address.storage.ss_family == AF_INET6
+             ? reinterpret_cast<const sockaddr_in6*>(&address.storage)->sin6_scope_id
+             : 0;
+}
+
 // Makes the control message of a received datagram select its local address as the answer's source,
 // and leaves the interface to the routing table.
 void select_answer_source(msghdr& message) {
@@ -53,22 +61,13 @@ RequestServer::RequestServer(const PublisherOptions& options,
       endpoint_{options.request_host.value_or(make_endpoint(source_address).host),
                 options.request_port.value()},
       limiter_(options.request_rate) {
-  link::SocketAddress address = link::resolve_endpoint(endpoint_);
-  socket_ = open_udp_socket(address);
-  const bool is_ipv4 = address.storage.ss_family == AF_INET;
-  constexpr int kEnabled = 1;
-  if (::setsockopt(socket_.get(), is_ipv4 ? IPPROTO_IP : IPPROTO_IPV6,
-                   is_ipv4 ? IP_PKTINFO : IPV6_RECVPKTINFO, &kEnabled, sizeof(kEnabled)) != 0 ||
-      ::bind(socket_.get(), address.get_pointer(), address.length) != 0 ||
-      ::getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&address.storage),
-                    &address.length) != 0) {
-    throw_system_error("listen for requests on " + link::format_endpoint(endpoint_));
-  }
-  endpoint_ = make_endpoint(address);
+  open_socket(link::resolve_endpoint(endpoint_));
+  endpoint_ = make_endpoint(address_);
   thread_ = link::start_background_thread("requests", [this] {
-    pollfd input{.fd = socket_.get(), .events = POLLIN};
     while (!is_stopping_.load()) {
-      if (!serve_request()) ::poll(&input, 1, kStopPollMilliseconds);
+      if (serve_request()) continue;
+      pollfd input{.fd = socket_.get(), .events = POLLIN};
+      if (::poll(&input, 1, kStopPollMilliseconds) == 0) follow_interface();
     }
   });
 }
@@ -76,6 +75,31 @@ RequestServer::RequestServer(const PublisherOptions& options,
 RequestServer::~RequestServer() {
   is_stopping_.store(true);
   thread_.join();
+}
+
+void RequestServer::open_socket(link::SocketAddress address) {
+  FileDescriptor socket = open_udp_socket(address);
+  const bool is_ipv4 = address.storage.ss_family == AF_INET;
+  constexpr int kEnabled = 1;
+  if (::setsockopt(socket.get(), is_ipv4 ? IPPROTO_IP : IPPROTO_IPV6,
+                   is_ipv4 ? IP_PKTINFO : IPV6_RECVPKTINFO, &kEnabled, sizeof(kEnabled)) != 0 ||
+      ::bind(socket.get(), address.get_pointer(), address.length) != 0 ||
+      ::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address.storage), &address.length) !=
+          0) {
+    throw_system_error("listen for requests on " + link::format_endpoint(endpoint_));
+  }
+  socket_ = std::move(socket);
+  address_ = address;
+}
+
+// A socket with a link-local address is bound to the index of its interface, which changes if the
+// interface is created again. `endpoint_` is numeric, so no name server is asked.
+void RequestServer::follow_interface() try {
+  if (get_scope_id(address_) == 0) return;
+  const link::SocketAddress address = link::resolve_endpoint(endpoint_);
+  if (get_scope_id(address) != get_scope_id(address_)) open_socket(address);
+} catch (const std::runtime_error& error) {
+  spdlog::debug("cannot reopen the request socket: {}", error.what());
 }
 
 bool RequestServer::serve_request() {

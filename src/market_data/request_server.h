@@ -25,12 +25,16 @@ class RequestServer {
   [[nodiscard]] const link::NetworkEndpoint& get_endpoint() const { return endpoint_; }
 
  private:
+  // Keeps the present socket if it throws.
+  void open_socket(link::SocketAddress address);
+  void follow_interface();
   // Returns false if no datagram was waiting.
   bool serve_request();
 
   const MessageHistory* history_;
   std::mutex* history_mutex_;
   link::NetworkEndpoint endpoint_;
+  link::SocketAddress address_;
   FileDescriptor socket_;
   RequestLimiter limiter_;
   ByteVector answer_;
