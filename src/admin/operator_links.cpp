@@ -75,6 +75,11 @@ void OperatorLinks::send_request(const OperatorRequest& request) {
   }
 }
 
+void OperatorLinks::send_report(const GatewayReport& report) {
+  report_ = report;
+  send_request(report);
+}
+
 RegistryAnswer OperatorLinks::query_registry(RegistryQuery query, MonotonicTime deadline) {
   query.request_id = ++request_id_;
   return run_query(query, deadline);
@@ -178,6 +183,7 @@ std::size_t OperatorLinks::poll_channel(Channel& channel, Answers& answers) {
   if (std::unique_ptr<link::Link> link = channel.connector.take_link()) {
     poller_.add_link(*link);
     channel.link = std::move(link);
+    if (report_) send_request(*report_);
   }
   // A replaced replica may keep its link open, and must not vote beside its successor.
   if (channel.link && channel.connector.is_link_outdated()) {

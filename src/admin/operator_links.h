@@ -19,6 +19,8 @@ class OperatorLinks {
 
   // May be lost.
   void send_request(const protocol::OperatorRequest& request);
+  // Also sends the latest `report` on each later link, before its first query.
+  void send_report(const protocol::GatewayReport& report);
   // Throws std::runtime_error if two replicas refuse the key, or have not agreed by `deadline`.
   protocol::RegistryAnswer query_registry(protocol::RegistryQuery query, MonotonicTime deadline);
   // Whether two replicas report room for `firm` by `deadline`. It returns once two agree.
@@ -62,6 +64,7 @@ class OperatorLinks {
   std::deque<Channel> channels_;
   ring::ReadBuffer read_buffer_{link::kMaxRecordBytes};
   std::uint64_t request_id_ = 0;
+  std::optional<protocol::GatewayReport> report_;
   // Of the latest command in an agreed answer, and the highest that two disks are known to have.
   protocol::LogIndex observed_index_{};
   protocol::LogIndex durable_index_{};

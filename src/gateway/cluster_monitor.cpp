@@ -24,6 +24,8 @@ ClusterMonitor::ClusterMonitor(const std::string& name, UserDirectory& users,
                     name, kMaxNameSize));
   }
   copy_bytes(std::as_bytes(std::span(name)), report_.name.data());
+  // `gateway-user` waits only for the gateways that have reported, and a login may come first.
+  users_->send_report(report_);
 }
 
 void ClusterMonitor::run_pass() {
@@ -31,6 +33,8 @@ void ClusterMonitor::run_pass() {
   const std::optional<protocol::GatewayDisconnection> disconnection = query_disconnection();
   statistics_->is_cluster_reachable = disconnection.has_value();
   if (disconnection && disconnection->index > disconnection_index_) {
+    // A starting gateway reads every disconnection, and must not count as unreachable meanwhile.
+    report_progress();
     disconnection_index_ = disconnection->index;
     for (GroupQueues& group : *queues_) {
       ++pending_task_count_;
@@ -50,9 +54,7 @@ void ClusterMonitor::run_pass() {
         [query_time](OrderStage& stage) { stage.confirm_users(query_time); });
     group.monitor_to_orders.flush_tasks();
   }
-  if (pending_task_count_ == 0) report_.disconnection_index = disconnection_index_;
-  send_report(statistics_->stalled_stage_count > 0 ? protocol::GatewayState::kOutputStalled
-                                                   : protocol::GatewayState::kRunning);
+  report_progress();
   sleep_epoll_.wait_for_events(MonotonicTime::clock::now() + kPollInterval);
 }
 
@@ -65,6 +67,12 @@ std::optional<protocol::GatewayDisconnection> ClusterMonitor::query_disconnectio
     spdlog::warn("cannot query the replicas: {}", error.what());
   }
   return std::nullopt;
+}
+
+void ClusterMonitor::report_progress() {
+  if (pending_task_count_ == 0) report_.disconnection_index = disconnection_index_;
+  send_report(statistics_->stalled_stage_count > 0 ? protocol::GatewayState::kOutputStalled
+                                                   : protocol::GatewayState::kRunning);
 }
 
 void ClusterMonitor::send_report(protocol::GatewayState state) {

@@ -26,6 +26,7 @@ class ClusterMonitor {
  private:
   // Returns nothing if the replicas do not answer.
   std::optional<protocol::GatewayDisconnection> query_disconnection();
+  void report_progress();
   void send_report(protocol::GatewayState state);
 
   protocol::GatewayReport report_;

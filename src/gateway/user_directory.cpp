@@ -60,6 +60,7 @@ std::optional<protocol::RegistryState> UserDirectory::run_query(protocol::Gatewa
   const std::lock_guard lock(mutex_);
   if (std::exchange(link_key_, key.get_public_key()) != key.get_public_key() || !links_) {
     links_.emplace(config_, kGatewayIdentity, std::vector{key});
+    if (report_) links_->send_report(*report_);
   }
   if (arrival_time >= round_time_) {
     round_time_ = MonotonicTime::clock::now();
@@ -96,7 +97,8 @@ std::optional<protocol::GatewayDisconnection> UserDirectory::find_disconnection(
 
 void UserDirectory::send_report(const protocol::GatewayReport& report) {
   const std::lock_guard lock(mutex_);
-  if (links_) links_->send_request(report);
+  report_ = report;
+  if (links_) links_->send_report(report);
 }
 
 }  // namespace slotlog::gateway

@@ -57,7 +57,8 @@ class UserDirectory {
   // the links, so call it regularly.
   [[nodiscard]] std::optional<protocol::GatewayDisconnection> find_disconnection(
       protocol::LogIndex index, Duration timeout);
-  // May be lost.
+  // May be lost. The latest report also precedes the queries on each new link, so the replicas that
+  // answer for a login know the gateway.
   void send_report(const protocol::GatewayReport& report);
 
  private:
@@ -70,6 +71,7 @@ class UserDirectory {
   std::mutex mutex_;
   crypto::PublicKey link_key_{};
   std::optional<admin::OperatorLinks> links_;
+  std::optional<protocol::GatewayReport> report_;
   // See GatewayUserQuery::round. The logins that arrived before it began share a round.
   std::uint64_t round_ = 0;
   MonotonicTime round_time_{};

@@ -98,3 +98,22 @@ def test_pause_within_a_pass_holds_a_removed_users_order(cluster: Cluster) -> No
     wait_until(lambda: count_entries(cluster, "session_close"), "the session closes")
     assert count_entries(cluster, "order") == 0
     other.close()
+
+
+def test_removal_waits_for_a_gateway_that_accepted_a_login_before_its_first_query(
+        cluster: Cluster) -> None:
+    request = add_user(cluster, "GONE", 0)
+    directory = copy_credentials(cluster)
+    key_file = BlockingKeyFile(directory / "keys" / "gateway-0.key")
+    gateway = create_gateway(cluster, "gateway", directory)
+
+    def has_named_gateway() -> bool:
+        result = cluster.run_command("gateway-user", "GONE", "--remove", "--timeout", 3)
+        assert result.returncode == 1, result
+        return "has not confirmed it" in result.stderr
+
+    with key_file.block_reader():
+        connection = log_in(gateway, request)
+        wait_until(has_named_gateway, "the command names the gateway")
+    cluster.read_output("gateway-user", "GONE", "--remove")
+    assert connection.read_disconnection() == ("", "an operator has disconnected the user")
