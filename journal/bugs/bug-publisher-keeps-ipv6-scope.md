@@ -6,6 +6,6 @@
 
 **Cause.** The address kept the former interface's index.
 
-**Fix.** The scope is resolved again with each new socket. By reading, a request socket that is bound to a link-local address still keeps the former index.
+**Fix.** The scope is resolved again with each new socket. An idle request server with a link-local address resolves it every 100 ms, and binds a new socket if the index has changed.
 
-**Tests.** `test_feed_resumes_on_an_interface_that_is_created_again`.
+**Tests.** `test_feed_resumes_on_an_interface_that_is_created_again`, `test_link_local_request_server_follows_its_interface`.
