@@ -2,7 +2,7 @@
 
 - **Found by:** `SnapshotTest.ARestartReplaysASnapshotThatAPeerDisputes`, which failed under TSan in one `make test` and in 1 of about 180 repeats.
 - **Symptom:** The corrected program was refused as contradicting its served output. `status` could also show a diverged engine as `running`.
-- **Causes:** There were three. The first was inferred from the code, and its fix alone left 3 failures in 541 repeats.
+- **Causes:** There were three. The first was inferred from the code, and its fix alone left 3 failures in 541 repeats. With all three, 1,200 repeats under TSan passed.
 
 | Cause | Fix | Test in `BuildCheckTest`, which fails without the fix |
 |---|---|---|
