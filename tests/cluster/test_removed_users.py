@@ -72,3 +72,22 @@ def test_removal_waits_for_a_gateway_that_was_silent_during_restarts(cluster: Cl
     if result.returncode == 0:
         pytest.fail("the command has not waited for the gateway")
     assert "has not confirmed it" in result.stderr
+
+
+class UnconfirmedRemovalError(AssertionError):
+    """`gateway-user` has succeeded without the confirmation of a gateway."""
+
+
+@pytest.mark.xfail(strict=True, raises=UnconfirmedRemovalError,
+                   reason="a replica that restarts forgets the gateways that no longer report")
+def test_removal_waits_for_a_silent_gateway_after_a_rolling_restart(cluster: Cluster) -> None:
+    gateway, _ = pause_gateway_with_a_user(cluster)
+    for node in REPLICAS:
+        cluster.stop_nodes(node)
+        cluster.start_nodes(node)
+        cluster.wait_for_full_view()
+    result = cluster.run_command("gateway-user", "GONE", "--remove", "--timeout", 30)
+    gateway.process.resume()
+    if result.returncode == 0:
+        raise UnconfirmedRemovalError(result)
+    assert "has not confirmed it" in result.stderr
