@@ -16,6 +16,7 @@ from harness.waiting import wait_until
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
 
 FORMAT_VERSION = 4
+SEGMENT_AGES_SECTION = 9
 OLD_FILE_PATTERNS = ("owner.*", "original-log", "importing", "recovery-input", "former-key.*",
                      "segments-checked.*", "segment-times")
 
@@ -57,7 +58,10 @@ def read_converted_state(cluster: Cluster, node: str) -> tuple[str, dict[int, by
     shutil.rmtree(export_directory, ignore_errors=True)
     report = cluster.run_command("recover").stdout
     assert "Lost: no acknowledged order" in report and "not intact" not in report, report
-    return report, read_manifest(directory)
+    sections = read_manifest(directory)
+    # A running replica writes this one, with the current time. The migration does not.
+    sections.pop(SEGMENT_AGES_SECTION, None)
+    return report, sections
 
 
 @pytest.mark.parametrize("node, archive_name", [
