@@ -1,6 +1,7 @@
 """The migration of an earlier release's node directory survives a kill at each file operation."""
 
 import itertools
+import re
 import shutil
 import signal
 import struct
@@ -16,6 +17,7 @@ from harness.waiting import wait_until
 pytestmark = pytest.mark.parametrize("transport", ["shm"])
 
 FORMAT_VERSION = 4
+ARCHIVE_WRITER_SECTION = 8
 SEGMENT_AGES_SECTION = 9
 OLD_FILE_PATTERNS = ("owner.*", "original-log", "importing", "recovery-input", "former-key.*",
                      "segments-checked.*", "segment-times")
@@ -61,6 +63,10 @@ def read_converted_state(cluster: Cluster, node: str) -> tuple[str, dict[int, by
     sections = read_manifest(directory)
     # A running replica writes this one, with the current time. The migration does not.
     sections.pop(SEGMENT_AGES_SECTION, None)
+    if ARCHIVE_WRITER_SECTION in sections:
+        # Each extraction of the fixture gives the directory a new inode and creation time.
+        sections[ARCHIVE_WRITER_SECTION] = re.sub(rb"\0\d+-\d+\.\d+\0", b"\0\0",
+                                                  sections[ARCHIVE_WRITER_SECTION])
     return report, sections
 
 
