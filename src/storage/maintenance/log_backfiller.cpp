@@ -42,7 +42,7 @@ void LogBackfiller::resume_backfill() {
 
 void LogBackfiller::suspend_backfill() {
   is_pending_ = false;
-  only_source_ = std::nullopt;
+  only_source_ = kNoSource;
   end_attempt(kProbeInterval);
 }
 
@@ -115,9 +115,8 @@ void LogBackfiller::check_query() {
   if (now_ < query_time_ + kQueryTimeout && std::ranges::any_of(kReplicaIds, is_awaited)) return;
   const std::vector<ReplicaId> proposers = list_proposers();
   const ReplicaId own_id = options_->owner.replica;
-  only_source_ = proposers.size() == 1 && proposers.front() != own_id
-                     ? std::optional(proposers.front())
-                     : std::nullopt;
+  only_source_ =
+      proposers.size() == 1 && proposers.front() != own_id ? proposers.front() : kNoSource;
   const auto is_trimmed = [this](ReplicaId id) { return query_->is_trimmed(id); };
   if (std::ranges::any_of(list_peers(own_id), is_trimmed)) trimmed_end_ = range_end_;
   if (proposers.empty()) {

@@ -35,12 +35,16 @@ class LogBackfiller {
   [[nodiscard]] bool may_lower_start() const { return may_lower_start_; }
   // The peer that alone has named the pending range. Thread-safe.
   [[nodiscard]] std::optional<protocol::ReplicaId> find_only_source() const {
-    return only_source_.load();
+    const protocol::ReplicaId source = only_source_.load();
+    return source == kNoSource ? std::nullopt : std::optional(source);
   }
   // Whether it is extending the log's start and has advanced recently.
   [[nodiscard]] bool is_advancing(MonotonicTime now) const;
 
  private:
+  // With Clang, an atomic std::optional would need libatomic.
+  static constexpr protocol::ReplicaId kNoSource{UINT8_MAX};
+
   void run_step();
   void restart_for_new_limit();
   void resume_backfill();
@@ -75,7 +79,7 @@ class LogBackfiller {
   protocol::LogTip range_end_ = log_start_;
   std::atomic<bool> is_pending_ = log_start_ != protocol::LogTip{};
   std::atomic<bool> may_lower_start_ = is_pending_.load();
-  std::atomic<std::optional<protocol::ReplicaId>> only_source_;
+  std::atomic<protocol::ReplicaId> only_source_ = kNoSource;
   // The latest end of a range that a peer has reported as trimmed.
   std::optional<protocol::LogTip> trimmed_end_;
   // The trimmer's limit at the latest restart_for_new_limit().
