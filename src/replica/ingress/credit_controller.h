@@ -47,14 +47,13 @@ class CreditController {
     const std::size_t credit_bytes = protocol::get_credit_bytes(1, payload_size);
     pass_bytes_ += credit_bytes;
     if (credit_ == protocol::kMaxCredit && !is_busy_ && !has_limit()) return;
-    charge_orders(get_firm(slot), 1, payload_size);
     Usage& usage = usages_[slot];
     if (usage.interval_number != interval_number_) usage = {interval_number_};
     usage.credit_bytes += static_cast<std::uint32_t>(credit_bytes);
     if (usage.credit_bytes > second_usage_bytes_) rank_usage(get_firm(slot), usage.credit_bytes);
   }
-  // For orders outside batches, which count only towards their firm's share. A session may always
-  // have one order outstanding, so none costs more than the credit.
+  // Counts orders towards their firm's share. A session may always have one order outstanding, so
+  // none costs more than the credit.
   void charge_orders(protocol::FirmId firm, std::size_t order_count, std::size_t payload_size) {
     if (!has_limit()) return;
     shares_.charge_firm(firm, std::min(protocol::get_credit_bytes(order_count, payload_size),

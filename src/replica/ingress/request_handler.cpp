@@ -60,10 +60,18 @@ bool RequestHandler::admit_order(Connection& connection, SessionSlot slot) {
   return false;
 }
 
+// A link with several firms is always read, so nothing would bound the debt from its orders.
+void RequestHandler::charge_share(const Connection& connection, std::size_t order_count,
+                                  std::size_t payload_size) {
+  if (credits_->has_limit() && !connection.has_other_firms) {
+    credits_->charge_orders(connection.firm, order_count, payload_size);
+  }
+}
+
 void RequestHandler::handle_request(Connection& connection, const Order& order) {
   if (order.type == EntryType::kOrder && !lane_->needs_orders()) return;
   if (!admit_order(connection, get_slot(order.session))) return;
-  credits_->charge_orders(get_firm(order.session), 1, order.payload.size());
+  charge_share(connection, 1, order.payload.size());
   latency_sampler_->record_order(order, now_);
   lane_->handle_order(order, compute_order_digest(order));
 }
@@ -111,6 +119,7 @@ bool RequestHandler::admit_batched_order(Connection& connection, const Order& or
   }
   if (!admit_order(connection, get_slot(order.session))) return false;
   credits_->record_order(get_slot(order.session), order.payload.size());
+  charge_share(connection, 1, order.payload.size());
   return true;
 }
 
@@ -119,7 +128,7 @@ void RequestHandler::handle_request(Connection& connection, const SignedOrders& 
   // A delayed client signs each order once, which its commits pay for.
   if (check_attached(connection, slot) &&
       (admit_orders(slot, orders.order_count) || check_request_rate(connection, slot))) {
-    credits_->charge_orders(get_firm(slot), orders.order_count, orders.orders.size());
+    charge_share(connection, orders.order_count, orders.orders.size());
     lane_->handle_signed_orders(orders);
   }
 }

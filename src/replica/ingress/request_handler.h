@@ -71,6 +71,8 @@ class RequestHandler {
   [[nodiscard]] bool admit_orders(protocol::SessionSlot slot, std::uint32_t order_count);
   [[nodiscard]] bool check_request_rate(Connection& connection, protocol::SessionSlot slot);
   [[gnu::noinline]] void drop_record(Connection& connection, DropReason reason);
+  void charge_share(const Connection& connection, std::size_t order_count,
+                    std::size_t payload_size);
   void charge_waste(Connection& connection, Duration work);
 
   protocol::LaneId lane_id_;

@@ -147,6 +147,7 @@ void ReplicaProcess::LaneThread::handle_request(Address client, const OrderBatch
         !is_attached(client, get_slot(order.session));
     if (!received.refused_orders[received.source.order_count]) {
       credits_.record_order(get_slot(order.session), order.payload.size());
+      credits_.charge_orders(get_firm(order.session), 1, order.payload.size());
     }
   }
   work_end_time_ += received.source.order_count * world_.parameters.work_per_order;

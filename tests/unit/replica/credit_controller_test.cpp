@@ -146,6 +146,7 @@ class FirmShareTest : public CreditControllerTest {
         for (std::uint32_t count = 0; count < order_counts[firm] * firm_session_count; ++count) {
           controller_.record_order(make_session_slot(FirmId{firm}, count % firm_session_count),
                                    kPayloadSize);
+          controller_.charge_orders(FirmId{firm}, 1, kPayloadSize);
           ++totals[firm];
         }
       }

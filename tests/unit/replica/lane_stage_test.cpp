@@ -435,12 +435,18 @@ TEST_F(LaneStageTest, FirmOverItsShareWaitsExceptOnASharedLinkOrForABlock) {
   const auto announcement = decode_message<PeerMessage>(peer_link->receive(read_buffer_).value());
   EXPECT_LT(std::get<LaneCredit>(announcement.value()).credit, kMaxCredit);
 
-  constexpr std::size_t kBurstCount = FirmShares::kBurstBytes / kOrderCreditBytes;
-  for (std::size_t count = 0; count <= kBurstCount; count += kMaxOrderBatchCount) {
-    send_batch(*link, std::vector(kMaxOrderBatchCount, make_order(kSlot, 2)));
-    run_until_idle();
-  }
-  static_cast<void>(take_sequences());
+  const auto exceed_burst = [&](link::Link& sender, SessionSlot slot) {
+    constexpr std::size_t kBurstCount = FirmShares::kBurstBytes / kOrderCreditBytes;
+    for (std::size_t count = 0; count <= kBurstCount; count += kMaxOrderBatchCount) {
+      send_batch(sender, std::vector(kMaxOrderBatchCount, make_order(slot, 2)));
+      run_until_idle();
+    }
+    static_cast<void>(take_sequences());
+  };
+  exceed_burst(*shared_link, kSharedSlot);
+  send_batch(*link, {make_order(kSlot, 2)});
+  EXPECT_THAT(take_sequences(), ElementsAre(2));
+  exceed_burst(*link, kSlot);
   send_batch(*link, {make_order(kSlot, 3)});
   send_batch(*shared_link, {make_order(kSharedSlot, 4)});
   EXPECT_THAT(take_sequences(), ElementsAre(4));
