@@ -32,12 +32,16 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [A replica exited with 0 after SIGCONT](lead-exit-after-sigcont.md)
 - [Seven rules, and a failure timeout of 3 ms](seven-rules.md)
 - [Flow control](flow-control.md)
+- [A share per firm](firm-shares.md)
 - [Saturated links](saturated-links.md)
 - [Many sessions, clients and subscribers](many-sessions.md)
 - [When the log stops, and what it says](stopped-log.md)
 - [View changes on a long path, with no fault](long-path-view-changes.md)
 - [Recovery after stalls](recovery-after-stalls.md)
 - [Rejoining under load](rejoining-under-load.md)
+- [What limits a replica's return](return-limits.md)
+- [Each adversary behavior as the leader, at the full rate](adversary-at-full-rate.md)
+- [The campaigns on a host that stalls](campaigns-on-a-stalling-host.md)
 
 ## The commit path
 
@@ -88,9 +92,11 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Resuming after a crash or a recovery](resumption.md)
 - [Extracts that are complete without showing other firms' orders](extracts.md)
 - [What an archive covers](archive-coverage.md)
+- [What a segment's age is](segment-ages.md)
 
 ## Membership, sites and partitions
 
+- [Commands that must survive a failover](commands-and-the-standby.md)
 - [Replacing a replica's key](node-replacement.md)
 - [The membership is in the log, and spares take lost seats](logged-membership.md)
 - [An empty replica votes first and backfills later](vote-first.md)
@@ -161,6 +167,8 @@ Each entry is one design decision: the problem, every option with its numbers, a
 - [Model checking the protocol](model.md)
 - [Streams and links beyond 2^32](counters-beyond-32-bits.md)
 - [The losses and wrong answers that remain](remaining-losses.md)
+- [Tests that had become weaker](restored-tests.md)
+- [Growth with size](growth-with-size.md)
 - [Testing real clusters](cluster-tests.md)
 - [Independent audit](audit.md)
 - [Design and usability review](design-review.md)
