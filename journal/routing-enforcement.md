@@ -48,5 +48,7 @@ days that it missed with the latest table, halted. It holds in 7.5 and 15.1 mill
 
 A test of this change found four more ways to two owners, all in what a new generation or a late partition took for current. Each has a file in `bugs/`.
 Its random campaign hit none of them in 11 seeds, with 550 steps and 43,878 probe orders, although 0.4.0 fails its first three seeds. All came from reading.
+That campaign paused partitions instead of cutting them off. With its nodes in network namespaces, it also drops the operators' requests, the replicas' answers, a partition's peer links or one host's packets,
+for up to 4 s during the commands. Seeds 1 to 3 passed on `64adc867`, with 180 steps.
 
 Two leads are closed by this. A halt that no disk has can be lost only with a new generation. A query without a minimum now needs current answers.
