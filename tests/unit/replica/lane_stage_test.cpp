@@ -441,12 +441,13 @@ TEST_F(LaneStageTest, FirmOverItsShareWaitsExceptOnASharedLinkOrForABlock) {
       send_batch(sender, std::vector(kMaxOrderBatchCount, make_order(slot, 2)));
       run_until_idle();
     }
-    static_cast<void>(take_sequences());
+    return take_sequences().size();
   };
-  exceed_burst(*shared_link, kSharedSlot);
-  send_batch(*link, {make_order(kSlot, 2)});
-  EXPECT_THAT(take_sequences(), ElementsAre(2));
-  exceed_burst(*link, kSlot);
+  EXPECT_THAT(take_sequences(), ElementsAre(1));
+  // The orders of the shared link leave the other one its whole burst.
+  const std::size_t read_count = exceed_burst(*shared_link, kSharedSlot);
+  EXPECT_GT(read_count, 0U);
+  EXPECT_EQ(exceed_burst(*link, kSlot), read_count);
   send_batch(*link, {make_order(kSlot, 3)});
   send_batch(*shared_link, {make_order(kSharedSlot, 4)});
   EXPECT_THAT(take_sequences(), ElementsAre(4));
