@@ -93,8 +93,10 @@ TEST_F(BuildCheckTest, AnEngineThatDivergedBeforeServingStoresNoMark) {
   start_engine(0);
   start_engine(1);
   last_index_ = 150;
+  // A start restores the engine's own snapshot unless the log has a peer's other digest.
   run_until([&] {
-    return hosts_[0].report.state == EngineState::kDiverged && get_status(0).applied_index == 150;
+    return hosts_[0].report.state == EngineState::kDiverged && get_status(0).applied_index == 150 &&
+           ledger_.engines[protocol::ReplicaId{1}].digests[0].index == protocol::LogIndex{100};
   });
   const auto read_mark_file = [&] {
     return read_whole_file(config::get_live_state_path(config_, {link::Role::kEngine, 0})).value();
