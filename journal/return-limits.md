@@ -83,3 +83,32 @@ In one idle run, a replica that served a backfill was excluded three times, each
 | With one peer down, an installation waits 3 s | A shorter timeout would let a liar replace the log during a correct peer's restart. `OneOfferIsInstalledAtOnceWhileTheOtherPeerIsDown` is the expected failure |
 | Each command copies the registry of 10,000 firms on the ordering thread | The keys must change before any lane applies the command. Two registries that take turns would avoid the copy, and were not built |
 | 50,000 full slots at the full rate | Not run |
+
+## On an idle machine, beside 0.4.0
+
+`bench/cluster/measure_cluster.py` with `--duration 10`, on 32 vCPUs with the logs on tmpfs and link-time optimization. Three rounds alternated 0.4.0 with the candidate, whose script ran both. A dash is a run that ended without a result.
+
+| Case | Commit | Full view after, s | Slowest order, ms | Later views | 0.4.0: full view after, s | 0.4.0: slowest order, ms |
+|---|---|---|---|---|---|---|
+| `second-fault`, 10,000 sessions | `154aa493` | 3.4, 3.4, 4.9 | 90, 122, 2 | 14, 15, 0 | Never, 10.3, 9.0 | 9,102, 6,073, 6,515 |
+| The same | `6bf65929` | 2.9, 5.0, 2.5 | 7, 424, 3 | 0, 0, 0 | Never, 6.8, 11.4 | 4,806, 6,846, 6,419 |
+| The same, network | `154aa493` | 9.5, 9.3, 6.7 | 243, 185, 156 | 0, 9, 0 | Never | 5,189, 5,176, 4,600 |
+| `return-short-pause`, 10,000 sessions | `6bf65929` | 0.2, 0.3, 0.3 | 9, 9, 9 | 0, 0, 0 | 1.7, 0.7, 1.3 | 75, 147, 81 |
+| `return-restart`, 10,000 sessions, network | `6bf65929` | 4.6, 3.5, 3.1 | 337, 144, 29 | 0, 0, 0 | 5.0, 4.9, never | 1,242, 935, 1,997 |
+| `return-long-pause`, 10,000 sessions, 3M/s | `154aa493` | 8.1, 7.2, 7.7 | 32, 6, 18 | 0, 0, 0 | -, never, never | -, 971, 628 |
+| `return-long-pause`, a `Client` per firm, network | `154aa493` | Never | 5,293, 5,512, 6,992 | 0, 0, 0 | Never | 17,515, 12,179, 7,568 |
+| `no-fault`, 10,000 sessions, 30 s | `154aa493` | | 4, 10, 3 | 0, 2, 0 | | 72, 110, 76 |
+
+"Never" means not while the load ran, or before the second fault. Only 0.4.0 refused orders: in the second-fault runs without a return.
+The runs of `6bf65929` had 14 to 31 vCPU-seconds of host wait per round, and its wipe came early enough that the replica may have fetched instead of installing. So they do not show that the later views are gone.
+
+The same rounds of `6bf65929` timed the commit path, in microseconds:
+
+| Row | 0.4.0 | `6bf65929` |
+|---|---|---|
+| Standard, p50; p99 | 14.3, 14.0, 11.2; 104, 120, 76 | 14.8, 14.7, 11.1; 100, 94, 74 |
+| Gateway, p50; p99 | 2,245, 1,483, 1,057; 15,532, 10,682, 7,176 | 1,827, 1,696, 1,614; 14,221, 5,341, 3,457 |
+| Overload, millions of orders per second | 3.6, 12.7, 12.9 | 11.9, 12.5, 12.4 |
+
+An earlier comparison of `246415d4` with `64adc867` gave 11.9, 12.4 and 2.2 in overload against 4.4, 13.5 and 13.2. The 2.2 had 447 vCPU-seconds of steal, and the 4.4 is unexplained.
+So the overload rate may have fallen by 3 to 8%. The candidate's overload runs also had more steal each time, 2 to 7 s against mostly under 2, and the cause was not isolated.

@@ -94,6 +94,16 @@ void SignedResends::queue_verification(ReplicaId source, const ResendPointer& re
   if (!resend->is_deferred) verification_queues_[source].push_back(resend);
 }
 
+// A refusal resolves a resend only until the resume. If it were kept without a verification, it
+// would then block each repeat.
+bool SignedResends::discard_if_resolved(const ResendPointer& resend) {
+  if (!is_resolved(resend->message)) return false;
+  if (const auto found = slots_.find(get_slot(resend->message.session)); found != slots_.end()) {
+    std::ranges::replace(found->second.by_source.values, resend, ResendPointer{});
+  }
+  return true;
+}
+
 // Serves the sources in turn, so that no source delays another by more than its share.
 void SignedResends::request_verifications() {
   for (std::size_t empty_count = 0;
@@ -104,7 +114,7 @@ void SignedResends::request_verifications() {
     if (queue.empty()) continue;
     const ResendPointer resend = queue.front().lock();
     queue.pop_front();
-    if (!resend || is_resolved(resend->message) || std::exchange(resend->is_requested, true)) {
+    if (!resend || discard_if_resolved(resend) || std::exchange(resend->is_requested, true)) {
       continue;
     }
     const VerificationId id{++verification_count_};
@@ -120,7 +130,7 @@ void SignedResends::handle_verification(VerificationId id, std::span<const Diges
   if (found == verifications_.end()) return;
   const ResendPointer resend = std::move(found->second);
   verifications_.erase(found);
-  if (is_resolved(resend->message)) return;
+  if (discard_if_resolved(resend)) return;
 
   if (order_digests.size() != resend->message.order_count) {
     // A command that this lane has yet to apply may have replaced the key.

@@ -66,6 +66,7 @@ class SignedResends {
   // and during a halt.
   [[nodiscard]] bool is_resolved(const SignedOrders& message) const;
   void queue_verification(ReplicaId source, const ResendPointer& resend);
+  [[nodiscard]] bool discard_if_resolved(const ResendPointer& resend);
   void request_verifications();
   // Returns false, and drops the verified resend, if the firm's rate limit refuses it.
   bool charge_resend(const ResendPointer& resend);

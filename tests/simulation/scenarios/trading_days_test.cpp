@@ -166,6 +166,31 @@ TEST_P(TradingDays, HaltAdmitsOrdersOnlyWhileTwoEnginesAnswerThem) {
   EXPECT_EQ(cluster_->count_view_changes(), view_change_count);
 }
 
+TEST_P(TradingDays, ResendWhoseVerificationEndsInABriefRefusalCommitsAfterTheResume) {
+  parameters_.settings.max_pause_floor = 20ms;  // The interval of the scan for resolved resends.
+  parameters_.extra_verification_time = 2ms;
+  start_cluster();
+  declare_halted_orders(kLeader, true);
+  declare_halted_orders(kFollower, true);
+  commit_command({kHalt});
+  cluster_->run_for(30ms);
+  const std::size_t order_count = count_type(EntryType::kOrder);
+  const Order order = make_next_order();
+  cluster_->world.checker.record_submission(order);
+  ByteVector buffer;
+  const SignedOrders resend = sign_entry(order, buffer);
+  send_request(resend);
+  declare_halted_orders(kLeader, false);
+  cluster_->run_for(3ms);
+  ASSERT_EQ(count_type(EntryType::kOrder), order_count);
+
+  commit_command({kResume});
+  cluster_->run_for(1ms);
+  send_request(resend);
+  cluster_->run_for(100ms);
+  EXPECT_EQ(count_type(EntryType::kOrder), order_count + 1);
+}
+
 TEST_P(TradingDays, HaltUnderLoadInterruptsNoOrderThatTheEnginesAnswer) {
   start_cluster();
   declare_halted_orders(kLeader, true);
